@@ -1,0 +1,16 @@
+package reckon.columns;
+
+import java.util.List;
+import reckon.plan.Column;
+
+/** A test that cannot raise, which a scan applies before it decodes the other columns. Used by one thread. */
+public interface RowFilter {
+    List<Column> columns();
+
+    /**
+     * Writes the positions of the passing rows to {@code selected}, ascending, and returns their count.
+     *
+     * @param batch has exactly {@link #columns}
+     */
+    int select(Batch batch, int[] selected);
+}

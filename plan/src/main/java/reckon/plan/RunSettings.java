@@ -1,0 +1,14 @@
+package reckon.plan;
+
+import java.util.SortedMap;
+
+/**
+ * What admission fixes besides the plan, and what a task needs to know of its run.
+ *
+ * @param runId unique in the ledger, and safe in a file name
+ * @param input the folder or {@code s3://} address that input paths are relative to
+ * @param warehouse the folder or {@code s3://} address under which runs are published
+ * @param series the last published number of every series that has one
+ */
+public record RunSettings(
+        String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series) {}

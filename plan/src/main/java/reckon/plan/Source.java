@@ -1,0 +1,30 @@
+package reckon.plan;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * The pinned files behind one {@link SourceSpec}, sorted by path, and the columns that they share.
+ *
+ * @param dialect how the files are read, as settled at admission; only the storage module looks inside
+ */
+public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files, SortedMap<String, String> dialect) {
+    /** @param bytes the column's stored size over all files; an estimate for CSV */
+    public record Field(String name, Type type, long bytes) {}
+
+    /**
+     * One version of an input file.
+     *
+     * @param path relative to the run's input
+     * @param fingerprint a hash of its footer or content, or its version in the store
+     * @param rows exact for Parquet; an estimate for CSV
+     * @param pieces into how many parts of similar size it can be split, such as row groups
+     * @param holders the machines with a copy; empty when every worker can read it
+     */
+    public record PinnedFile(
+            String path, long bytes, String fingerprint, long rows, int pieces, List<String> holders) {}
+
+    public long rows() {
+        return files.stream().mapToLong(PinnedFile::rows).sum();
+    }
+}

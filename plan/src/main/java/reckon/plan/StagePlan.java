@@ -1,0 +1,24 @@
+package reckon.plan;
+
+import java.util.List;
+
+/**
+ * What the cluster runs. Stages and edges are indexed by their ids, and a stage receives only from earlier stages.
+ *
+ * @param rounds those between admission and publication
+ * @param tables every output, even one that no task writes a row to
+ */
+public record StagePlan(
+        List<Source> sources, List<Stage> stages, List<Edge> edges, List<Round> rounds, List<Table> tables) {
+    /** One log entry, proposed when all of its items' stages are complete. Each item has its own verdict. */
+    public record Round(int id, List<Agreement> items) {}
+
+    /**
+     * The output of one stage. Nothing reads that stage's edges before the item is accepted.
+     *
+     * @param choice whether attempts can differ, so that only the agreed attempts may ever be read
+     */
+    public record Agreement(String name, int stage, boolean choice) {}
+
+    public record Table(String name, List<Column> columns) {}
+}

@@ -1,0 +1,21 @@
+package reckon.plan;
+
+import java.util.Iterator;
+
+/**
+ * How a running task meets the exchange. A page is an encoded batch that the exchange never looks into, and nobody
+ * changes once it is handed over. Called on the task's thread; both reading and writing may block on the disk.
+ */
+public interface TaskPorts {
+    /** Every page of this task's partition of an edge, in the order of their producers. It can be called again. */
+    Iterator<byte[]> receive(int edge);
+
+    /** The size of all those pages. */
+    long receivedBytes(int edge);
+
+    /** Adds a page to this attempt's block for a partition. */
+    void send(int edge, int partition, byte[] page, int rows);
+
+    /** Whether the attempt is no longer wanted. Any thread may ask. */
+    boolean isCancelled();
+}

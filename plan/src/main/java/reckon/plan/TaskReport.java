@@ -1,0 +1,26 @@
+package reckon.plan;
+
+import java.util.List;
+
+/**
+ * What one finished attempt made.
+ *
+ * @param inputRows the rows in its splits, before any filter
+ */
+public record TaskReport(long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn) {
+    /** @param digest the sum of a hash of every row, so it does not depend on their order or their pages */
+    public record Sent(int edge, long rows, long bytes, long digest) {}
+
+    /** A synced file outside the warehouse, private to its attempt until publication names it. */
+    public record OutputFile(String table, String location, long rows, long bytes) {}
+
+    /** The ordinals that one call of next_number met for one series. */
+    public record Drawn(int numbering, String series, long count, long lowest, long highest, long digest) {
+        /** The digest of a set of ordinals is the sum of theirs. */
+        public static long digestOf(long ordinal) {
+            long mixed = (ordinal ^ (ordinal >>> 30)) * 0xbf58476d1ce4e5b9L;
+            mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+            return mixed ^ (mixed >>> 31);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package reckon.plan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A window function, or an aggregate over a frame.
+ *
+ * @param call its {@code orderBy} is the order written inside the parentheses, not the window's
+ */
+public record WindowCall(AggregateCall call, Frame frame, boolean ignoreNulls) {
+    public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
+        /** SQL's default: up to the current row's last peer, which is the whole partition without an order. */
+        public static final Frame DEFAULT = new Frame(
+                Unit.RANGE,
+                new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+                new Bound(BoundKind.CURRENT_ROW, null),
+                Exclusion.NO_OTHERS);
+    }
+
+    /** The offset is a column or a literal, and is present for PRECEDING and FOLLOWING. */
+    public record Bound(BoundKind kind, @Nullable Expr offset) {}
+
+    public enum Unit {
+        ROWS,
+        RANGE,
+        GROUPS
+    }
+
+    public enum BoundKind {
+        UNBOUNDED_PRECEDING,
+        PRECEDING,
+        CURRENT_ROW,
+        FOLLOWING,
+        UNBOUNDED_FOLLOWING
+    }
+
+    public enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        GROUP,
+        TIES
+    }
+
+    public static WindowCall of(Column result, String function, Expr... arguments) {
+        return new WindowCall(AggregateCall.of(result, function, arguments), Frame.DEFAULT, false);
+    }
+
+    public Column result() {
+        return call.result();
+    }
+
+    public String function() {
+        return call.function();
+    }
+}
