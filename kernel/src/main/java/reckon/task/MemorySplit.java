@@ -1,0 +1,42 @@
+package reckon.task;
+
+import reckon.plan.ReckonException;
+
+/**
+ * How the memory limit of one worker process is divided. A fixed part goes to what neither limit covers: the JVM's own
+ * code, classes and threads, network buffers, and DuckDB's library. Of the rest, 70% is the Java heap and 30% DuckDB's.
+ *
+ * <pre>
+ * limit    slots   heap     kept blocks   broadcasts   operators a slot   DuckDB a slot
+ * 600 MiB    1     280 MiB     70 MiB       42 MiB         98 MiB           120 MiB
+ * 1 GiB      2     577 MiB    144 MiB       87 MiB        101 MiB           124 MiB
+ * </pre>
+ *
+ * A quarter of the heap is left for batches in flight and for garbage.
+ *
+ * @param heapBytes what to give the JVM as {@code -Xmx}
+ * @param keptBlockBytes the part of the heap for the exchange's blocks, beyond which they go to disk
+ * @param broadcastBytes the part of the heap for hash tables that all tasks of a stage share
+ * @param operatorBytesPerSlot the part of the heap for one task's held rows and operator state
+ * @param duckBytesPerSlot the memory limit of one slot's DuckDB, outside the heap
+ */
+public record MemorySplit(
+        long heapBytes, long keptBlockBytes, long broadcastBytes, long operatorBytesPerSlot, long duckBytesPerSlot) {
+    private static final long FIXED_BYTES = 200L << 20;
+    /** With less, DuckDB cannot hold the buffers that it needs in order to spill. */
+    private static final long LEAST_BYTES_PER_SLOT = 200L << 20;
+
+    public static MemorySplit of(long workerBytes, int slots) {
+        long leastBytes = FIXED_BYTES + slots * LEAST_BYTES_PER_SLOT;
+        if (workerBytes < leastBytes) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "A worker with %d slots needs at least %d MiB of memory, but its limit is %d MiB"
+                            .formatted(slots, leastBytes >> 20, workerBytes >> 20));
+        }
+        long heapBytes = (workerBytes - FIXED_BYTES) * 70 / 100;
+        long duckBytes = workerBytes - FIXED_BYTES - heapBytes;
+        return new MemorySplit(
+                heapBytes, heapBytes / 4, heapBytes * 15 / 100, heapBytes * 35 / 100 / slots, duckBytes / slots);
+    }
+}
