@@ -1,0 +1,111 @@
+package reckon.sql;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Properties;
+import java.util.SequencedMap;
+import org.duckdb.DuckDBDriver;
+import org.jspecify.annotations.Nullable;
+
+/** Opens in-memory DuckDB databases that can touch only the folders that they are given. */
+public final class Databases {
+    /**
+     * For SQL from {@link SqlWriter}. Join order and build side are the planner's, and the other rewrites here may scan
+     * a source twice, which gives no rows and no error if it can be read only once.
+     */
+    public static final String PLANNED_SQL_DISABLES =
+            "join_order,build_side_probe_side,window_self_join,late_materialization,top_n_window_elimination,"
+                    + "common_subplan";
+
+    /**
+     * @param memoryBytes 0 leaves the limit to DuckDB
+     * @param spill where it may spill; without one, a query that does not fit fails
+     * @param folders the only ones that SQL can read or write
+     * @param disabledOptimizers names from {@code duckdb_optimizers()}, with commas between them
+     */
+    public record Settings(
+            int threads,
+            long memoryBytes,
+            @Nullable Path spill,
+            String timeZone,
+            List<Path> folders,
+            String disabledOptimizers) {
+        /** One thread in UTC, for small queries. */
+        public static Settings reading(List<Path> folders) {
+            return new Settings(1, 0, null, "UTC", folders, "");
+        }
+
+        /** What the database must be opened with. */
+        public SequencedMap<String, String> startOptions() {
+            SequencedMap<String, String> options = new LinkedHashMap<>();
+            options.put("threads", Integer.toString(threads));
+            // Otherwise 128 threads start, whatever the line above says.
+            options.put("async_threads", "0");
+            options.put("autoinstall_known_extensions", "false");
+            options.put("autoload_known_extensions", "false");
+            options.put("temp_directory", spill == null ? "" : spill.toString());
+            if (memoryBytes > 0) {
+                options.put("memory_limit", memoryBytes + "B");
+            }
+            return options;
+        }
+
+        /** What must run next, in order. After them a connection can change only its time zone. */
+        public List<String> confinement() {
+            List<String> statements = new ArrayList<>();
+            statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
+            // The default follows the machine's locale, so workers could disagree.
+            statements.add("SET GLOBAL Calendar = 'gregorian'");
+            statements.add("SET disabled_optimizers = " + Sql.literal(disabledOptimizers));
+            statements.add("SET allowed_directories = "
+                    + Sql.list(folders.stream()
+                            .map(folder -> folder.toAbsolutePath().normalize().toString())
+                            .toList()));
+            statements.add("SET allowed_configs = ['TimeZone']");
+            statements.add("SET enable_external_access = false");
+            statements.add("SET lock_configuration = true");
+            return statements;
+        }
+    }
+
+    private Databases() {}
+
+    /** A database that can touch no file. */
+    public static Connection open() throws SQLException {
+        return open(Settings.reading(List.of()));
+    }
+
+    public static Connection open(Settings settings) throws SQLException {
+        return open(settings, List.of());
+    }
+
+    /** @param preparation statements to run while settings can still be changed */
+    public static Connection open(Settings settings, List<String> preparation) throws SQLException {
+        Properties options = new Properties();
+        options.putAll(settings.startOptions());
+        Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", options);
+        try {
+            for (String sql : preparation) {
+                execute(connection, sql);
+            }
+            for (String sql : settings.confinement()) {
+                execute(connection, sql);
+            }
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    public static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+}

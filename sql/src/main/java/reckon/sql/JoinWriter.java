@@ -1,0 +1,79 @@
+package reckon.sql;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+
+/** Writes one join so that DuckDB hashes its keys, builds the right side and reads each side once. */
+record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressions) {
+    private static final String AT_MOST_ONE =
+            " > 1 THEN error('More than one row returned by a subquery used as an expression') ELSE true END";
+
+    String write() {
+        return switch (join.kind()) {
+            case INNER, LEFT, FULL, SEMI, ANTI -> "SELECT *" + from(left, join.kind() + " JOIN", right);
+            case MARK -> mark(Objects.requireNonNull(join.mark()));
+            case SINGLE -> single();
+        };
+    }
+
+    private String mark(Column mark) {
+        String kept = "SELECT "
+                + (join.left().columns().isEmpty()
+                        ? ""
+                        : SqlWriter.names(join.left().columns()) + ", ");
+        if (!join.keys().isEmpty() && !hasCondition()) {
+            return kept + "__mark_join_marker AS " + Sql.name(mark) + from(left, "JOIN BY (TYPE MARK)", right);
+        }
+        // A key whose NULLs are not equal cannot narrow the search: a NULL on either side makes the mark NULL.
+        String narrow = all(join.keys().stream().filter(Rel.JoinKey::nullsEqual).map(JoinWriter::equality));
+        String rest = test(join.keys().stream().filter(key -> !key.nullsEqual()).toList());
+        return kept + "(SELECT CASE max(coalesce(2 * CAST(" + rest + " AS INTEGER), 1)"
+                + " + hidden) WHEN 2 THEN true WHEN 1 THEN NULL ELSE false END FROM (SELECT *, 0 AS hidden FROM ("
+                + right + ")) WHERE " + narrow + ") AS " + Sql.name(mark) + " FROM (" + left + ")";
+    }
+
+    /** DuckDB's own SINGLE join, when asked for by name, returns all matches if it has no equality to hash. */
+    private String single() {
+        String select = "SELECT " + SqlWriter.names(join.columns());
+        if (hasCondition()) {
+            return select + from("SELECT *, row_number() OVER () AS left_row FROM (" + left + ")", "LEFT JOIN", right)
+                    + " QUALIFY CASE WHEN count(*) OVER (PARTITION BY left_row)" + AT_MOST_ONE;
+        }
+        List<Column> keys = join.keys().stream().map(Rel.JoinKey::right).toList();
+        String counted = "SELECT *, count(*) OVER (" + WindowWriter.specification(keys, List.of())
+                + ") AS matches FROM (" + right + ")";
+        // The test reads the left side too, so that it is never applied to right rows that nothing matches.
+        return select + from("SELECT *, random() < 2 AS present FROM (" + left + ")", "LEFT JOIN", counted)
+                + " WHERE CASE WHEN present AND matches" + AT_MOST_ONE;
+    }
+
+    private String from(String leftSql, String kind, String rightSql) {
+        return " FROM (" + leftSql + ") l " + kind + " (" + rightSql + ") r ON " + test(join.keys());
+    }
+
+    private String test(List<Rel.JoinKey> keys) {
+        return all(Stream.concat(
+                keys.stream().map(JoinWriter::equality),
+                join.condition().conjuncts().stream().map(expressions::write)));
+    }
+
+    private boolean hasCondition() {
+        return !join.condition().equals(Expr.Literal.TRUE);
+    }
+
+    private static String all(Stream<String> terms) {
+        String sql = terms.collect(joining(" AND "));
+        return sql.isEmpty() ? "true" : sql;
+    }
+
+    private static String equality(Rel.JoinKey key) {
+        return "(" + Sql.name(key.left()) + (key.nullsEqual() ? " IS NOT DISTINCT FROM " : " = ")
+                + Sql.name(key.right()) + ")";
+    }
+}

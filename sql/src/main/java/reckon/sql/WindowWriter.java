@@ -1,0 +1,129 @@
+package reckon.sql;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.WindowCall;
+import reckon.plan.WindowCall.Bound;
+import reckon.plan.WindowCall.BoundKind;
+import reckon.plan.WindowCall.Exclusion;
+import reckon.plan.WindowCall.Frame;
+import reckon.plan.WindowCall.Unit;
+
+/**
+ * Writes a window. SQL has one order where the plan has two: adding the ties to it orders peers, but also makes them
+ * stop being peers. So each call gets the order that it depends on, and one that depends on both gets its frame
+ * restated in rows.
+ */
+record WindowWriter(Rel.Window window, ExprWriter expressions) {
+    private static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
+    private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
+    private static final Set<String> IN_ANY_ORDER = Set.of("count", "count_star", "min", "max", "bool_and", "bool_or");
+    private static final Set<String> SUMS = Set.of("sum", "avg");
+
+    String write(String input) {
+        String calls = Sql.commas(window.calls(), call -> SqlWriter.as(call(call), call.result()));
+        if (window.calls().stream().noneMatch(this::needsPeerOffsets)) {
+            return "SELECT *, " + calls + " FROM (" + input + ")";
+        }
+        String position = "row_number() OVER (" + specification(window.keys(), fullOrder()) + ")";
+        String peers = " OVER (" + specification(window.keys(), window.orderBy()) + ")";
+        return "SELECT * EXCLUDE (peers_before, peers_after), " + calls + " FROM (SELECT *, " + position + " - rank()"
+                + peers + " AS peers_before, count(*)" + peers + " - " + position + " AS peers_after FROM (" + input
+                + "))";
+    }
+
+    static String specification(List<Column> keys, List<SortKey> order) {
+        return (keys.isEmpty() ? "" : "PARTITION BY " + SqlWriter.names(keys)) + ExprWriter.orderBy(order);
+    }
+
+    static List<SortKey> withTies(List<SortKey> order, List<Column> ties) {
+        return Stream.concat(order.stream(), ties.stream().map(SortKey::ascending))
+                .toList();
+    }
+
+    private String call(WindowCall call) {
+        Frame frame = call.frame();
+        List<SortKey> inner = call.call().orderBy();
+        if (!needsTies(call)) {
+            return over(call, inner, window.orderBy(), frame(frame));
+        }
+        if (BY_POSITION.contains(call.function()) || (frame.unit() == Unit.ROWS && !excludesPeers(frame))) {
+            return over(call, inner, fullOrder(), frame(frame));
+        }
+        if (isRestatedInRows(call)) {
+            String start = usesPeers(frame.start()) ? "peers_before" : "UNBOUNDED";
+            String end = usesPeers(frame.end()) ? "peers_after" : "UNBOUNDED";
+            return over(call, inner, fullOrder(), " ROWS BETWEEN " + start + " PRECEDING AND " + end + " FOLLOWING");
+        }
+        List<SortKey> sorted = call.call().distinct()
+                ? inner
+                : Stream.concat(inner.stream(), fullOrder().stream()).toList();
+        return over(call, sorted, window.orderBy(), frame(frame));
+    }
+
+    private String over(WindowCall call, List<SortKey> inner, List<SortKey> order, String frame) {
+        return expressions.aggregate(call.call(), inner, call.ignoreNulls()) + " OVER ("
+                + specification(window.keys(), order) + frame + ")";
+    }
+
+    private boolean needsTies(WindowCall call) {
+        String function = call.function();
+        if (window.ties().isEmpty() || BY_PEERS.contains(function)) {
+            return false;
+        }
+        boolean exactSum = SUMS.contains(function)
+                && !call.call().arguments().getFirst().type().isFloatingPoint();
+        return call.frame().unit() == Unit.ROWS || !(exactSum || IN_ANY_ORDER.contains(function));
+    }
+
+    private boolean isRestatedInRows(WindowCall call) {
+        Frame frame = call.frame();
+        return needsTies(call)
+                && !BY_POSITION.contains(call.function())
+                && frame.unit() != Unit.ROWS
+                && frame.exclusion() == Exclusion.NO_OTHERS
+                && frame.start().offset() == null
+                && frame.end().offset() == null;
+    }
+
+    private boolean needsPeerOffsets(WindowCall call) {
+        return isRestatedInRows(call)
+                && (usesPeers(call.frame().start()) || usesPeers(call.frame().end()));
+    }
+
+    private boolean usesPeers(Bound bound) {
+        return bound.kind() == BoundKind.CURRENT_ROW && !window.orderBy().isEmpty();
+    }
+
+    private static boolean excludesPeers(Frame frame) {
+        return frame.exclusion() == Exclusion.GROUP || frame.exclusion() == Exclusion.TIES;
+    }
+
+    private List<SortKey> fullOrder() {
+        return withTies(window.orderBy(), window.ties());
+    }
+
+    private String frame(Frame frame) {
+        if (frame.equals(Frame.DEFAULT)) {
+            return "";
+        }
+        return " " + frame.unit() + " BETWEEN " + bound(frame.start()) + " AND " + bound(frame.end())
+                + (frame.exclusion() == Exclusion.NO_OTHERS ? "" : " EXCLUDE " + words(frame.exclusion()));
+    }
+
+    private String bound(Bound bound) {
+        return switch (bound.kind()) {
+            case PRECEDING, FOLLOWING -> expressions.write(Objects.requireNonNull(bound.offset())) + " " + bound.kind();
+            case UNBOUNDED_PRECEDING, CURRENT_ROW, UNBOUNDED_FOLLOWING -> words(bound.kind());
+        };
+    }
+
+    private static String words(Enum<?> keyword) {
+        return keyword.name().replace('_', ' ');
+    }
+}
