@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,14 @@ public sealed interface Rel {
     record Values(List<Column> columns, List<List<Expr>> rows) implements Rel {}
 
     /** The rows of an earlier step: its column {@code origins[i]} under the new id {@code columns[i]}. */
-    record Read(String step, List<Column> columns, List<Column> origins) implements Rel {}
+    record Read(String step, List<Column> columns, List<Column> origins) implements Rel {
+        /** Each column with the step's column that it stands for. */
+        public List<Assignment> assignments() {
+            return IntStream.range(0, columns.size())
+                    .mapToObj(i -> new Assignment(columns.get(i), origins.get(i).ref()))
+                    .toList();
+        }
+    }
 
     record Filter(Rel input, Expr predicate) implements Rel {}
 

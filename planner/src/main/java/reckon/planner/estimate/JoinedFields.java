@@ -1,0 +1,72 @@
+package reckon.planner.estimate;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Pipeline;
+import reckon.plan.Rel;
+
+/**
+ * The fields that a pipeline joins with each other. A sample of 30 billion events cannot tell how many customers there
+ * are, but the table of customers can.
+ */
+final class JoinedFields {
+    record Field(int source, Column column) {
+        /** Equal for every scan of the field. */
+        static Field of(int source, Column column) {
+            return new Field(source, new Column(0, column.name(), column.type()));
+        }
+    }
+
+    private final Map<String, Rel> steps;
+    private final Map<Field, List<Field>> partners = new HashMap<>();
+
+    JoinedFields(Pipeline pipeline, Map<String, Rel> steps) {
+        this.steps = steps;
+        pipeline.steps().stream().flatMap(step -> step.body().operators()).forEach(operator -> {
+            if (operator instanceof Rel.Join join) {
+                join.keys().forEach(key -> link(join, key));
+            }
+        });
+    }
+
+    List<Field> partners(Field field) {
+        return partners.getOrDefault(field, List.of());
+    }
+
+    private void link(Rel.Join join, Rel.JoinKey key) {
+        Optional<Field> left = trace(join.left(), key.left());
+        Optional<Field> right = trace(join.right(), key.right());
+        if (left.isPresent() && right.isPresent()) {
+            partners.computeIfAbsent(left.get(), _ -> new ArrayList<>()).add(right.get());
+            partners.computeIfAbsent(right.get(), _ -> new ArrayList<>()).add(left.get());
+        }
+    }
+
+    private Optional<Field> trace(Rel rel, Column column) {
+        if (rel instanceof Rel.Scan scan) {
+            return Optional.of(Field.of(scan.source(), column));
+        }
+        if (rel instanceof Rel.Read read) {
+            Column origin = read.origins().get(read.columns().indexOf(column));
+            return Optional.ofNullable(steps.get(read.step())).flatMap(body -> trace(body, origin));
+        }
+        if (rel instanceof Rel.Union union) {
+            Rel first = union.branches().getFirst();
+            return trace(first, first.columns().get(union.columns().indexOf(column)));
+        }
+        if (rel instanceof Rel.Project project) {
+            Expr value =
+                    project.assignments().get(project.columns().indexOf(column)).value();
+            return value instanceof Expr.Ref ref ? trace(project.input(), ref.column()) : Optional.empty();
+        }
+        return rel.inputs().stream()
+                .filter(input -> input.columns().contains(column))
+                .findFirst()
+                .flatMap(input -> trace(input, column));
+    }
+}

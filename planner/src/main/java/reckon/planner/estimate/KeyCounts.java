@@ -1,0 +1,173 @@
+package reckon.planner.estimate;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Source;
+import reckon.planner.Statistics;
+import reckon.planner.Statistics.KeySample;
+import reckon.planner.estimate.Estimate.Origin;
+import reckon.planner.estimate.Estimate.Rows;
+import reckon.planner.estimate.Estimate.Values;
+import reckon.planner.estimate.JoinedFields.Field;
+
+/** The number of distinct keys among an operator's rows, and the share of the most frequent one. */
+final class KeyCounts {
+    /** A key that was sampled less often than this may just have been lucky. */
+    private static final int MIN_HOT_ROWS = 16;
+
+    private final List<Source> sources;
+    private final Statistics statistics;
+    private final JoinedFields joined;
+
+    KeyCounts(List<Source> sources, Statistics statistics, JoinedFields joined) {
+        this.sources = sources;
+        this.statistics = statistics;
+        this.joined = joined;
+    }
+
+    double distinct(Estimate estimate, List<Column> keys) {
+        if (estimate.isUniqueOn(keys)) {
+            return estimate.rows();
+        }
+        double product = 1;
+        for (Map.Entry<Rows, List<Column>> group : bySource(estimate, keys).entrySet()) {
+            double cap = 1;
+            for (Column key : group.getValue()) {
+                cap *= estimate.of(key).maxDistinct();
+            }
+            product *= Math.min(cap, sampledDistinct(group.getKey(), values(estimate, group.getValue())));
+        }
+        for (Column key : keys) {
+            if (estimate.of(key).origin() == null) {
+                product *= unsampledDistinct(estimate.of(key));
+            }
+        }
+        return Math.clamp(product, 1, estimate.rows());
+    }
+
+    /** The distinct keys of the whole source, if all of the columns come from one; else 1. */
+    double unfilteredDistinct(Estimate estimate, List<Column> keys) {
+        Map<Rows, List<Column>> groups = bySource(estimate, keys);
+        if (groups.size() != 1 || !groups.containsValue(keys)) {
+            return 1;
+        }
+        int source = groups.keySet().iterator().next().source();
+        Rows all = new Rows(0, source, Expr.Literal.TRUE, rows(source), false);
+        return sample(all, values(estimate, keys)).isPresent() ? sampledDistinct(all, values(estimate, keys)) : 1;
+    }
+
+    double hottestShare(Estimate estimate, List<Column> keys) {
+        double even = 1 / distinct(estimate, keys);
+        if (estimate.isUniqueOn(keys)) {
+            return even;
+        }
+        double share = 1;
+        for (Map.Entry<Rows, List<Column>> group : bySource(estimate, keys).entrySet()) {
+            share *= sampledHottestShare(group.getKey(), values(estimate, group.getValue()));
+        }
+        for (Column key : keys) {
+            if (estimate.of(key).origin() == null) {
+                share *= unsampledHottestShare(estimate.of(key));
+            }
+        }
+        return Math.max(even, share);
+    }
+
+    /** The branches of a union tend to draw on one set of keys. Constants, which label the branches, add up. */
+    private double unsampledDistinct(Values values) {
+        if (values.parts().isEmpty()) {
+            return values.maxDistinct();
+        }
+        double most = values.parts().stream()
+                .mapToDouble(part -> distinct(part.branch(), List.of(part.column())))
+                .max()
+                .orElse(1);
+        return Math.min(values.maxDistinct(), most + values.parts().size() - 1);
+    }
+
+    private double unsampledHottestShare(Values values) {
+        double rows = 0;
+        double hotRows = 0;
+        for (Estimate.Part part : values.parts()) {
+            rows += part.branch().rows();
+            hotRows += part.branch().rows() * hottestShare(part.branch(), List.of(part.column()));
+        }
+        return rows > 0 ? hotRows / rows : 1 / values.maxDistinct();
+    }
+
+    private double sampledHottestShare(Rows rows, List<Expr> keys) {
+        return sample(rows, keys)
+                .filter(sample -> !rows.grouped())
+                .filter(sample -> sample.hottestRows() >= MIN_HOT_ROWS || sample.rows() >= passing(rows))
+                .map(sample -> (double) sample.hottestRows() / sample.rows())
+                .orElseGet(() -> 1 / sampledDistinct(rows, keys));
+    }
+
+    private double sampledDistinct(Rows rows, List<Expr> keys) {
+        Optional<KeySample> sample = sample(rows, keys);
+        if (sample.isEmpty()) {
+            return rows.count();
+        }
+        double passing = passing(rows);
+        double distinct = DistinctValues.estimate(sample.get(), passing);
+        if (keys.size() == 1 && keys.getFirst() instanceof Expr.Ref ref) {
+            double ceiling = DistinctValues.ceiling(sample.get(), passing);
+            distinct = joinedDistinct(Field.of(rows.source(), ref.column()))
+                    .filter(known -> known >= sample.get().distinct())
+                    .map(known -> Math.min(known, ceiling))
+                    .orElse(distinct);
+        }
+        return DistinctValues.thinned(distinct, passing, rows.count());
+    }
+
+    /** The keys of the smallest source that the field is joined with, whose sample says the most. */
+    private Optional<Double> joinedDistinct(Field field) {
+        return joined.partners(field).stream()
+                .filter(partner -> rows(partner.source()) < rows(field.source()))
+                .min(Comparator.comparingDouble(partner -> rows(partner.source())))
+                .flatMap(partner -> statistics
+                        .keys(partner.source(), List.of(partner.column().ref()), Expr.Literal.TRUE)
+                        .filter(sample -> sample.rows() > 0)
+                        .map(sample -> DistinctValues.estimate(sample, rows(partner.source()))));
+    }
+
+    private Optional<KeySample> sample(Rows rows, List<Expr> keys) {
+        return statistics.keys(rows.source(), keys, rows.passed()).filter(sample -> sample.rows() > 0);
+    }
+
+    private double passing(Rows rows) {
+        double share = rows.passed().equals(Expr.Literal.TRUE)
+                ? 1
+                : statistics.selectivity(rows.source(), rows.passed()).orElse(1);
+        return Math.rint(rows(rows.source()) * share);
+    }
+
+    private double rows(int source) {
+        return (double) sources.get(source).rows();
+    }
+
+    private static Map<Rows, List<Column>> bySource(Estimate estimate, List<Column> keys) {
+        Map<Rows, List<Column>> groups = new LinkedHashMap<>();
+        for (Column key : keys) {
+            Origin origin = estimate.of(key).origin();
+            if (origin != null) {
+                groups.computeIfAbsent(origin.rows(), _ -> new ArrayList<>()).add(key);
+            }
+        }
+        return groups;
+    }
+
+    private static List<Expr> values(Estimate estimate, List<Column> keys) {
+        return keys.stream()
+                .flatMap(key -> Optional.ofNullable(estimate.of(key).origin()).stream())
+                .map(Origin::value)
+                .distinct()
+                .toList();
+    }
+}
