@@ -1,0 +1,36 @@
+package reckon.net;
+
+import java.net.InetSocketAddress;
+import reckon.plan.ReckonException;
+
+/** A host and a port. */
+public record Address(String host, int port) {
+    public static Address parse(String text) {
+        int colon = text.lastIndexOf(':');
+        if (colon < 1 || !text.substring(colon + 1).matches("[0-9]{1,5}")) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "'" + text + "' is not of the form HOST:PORT");
+        }
+        return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+    }
+
+    public InetSocketAddress resolve() {
+        InetSocketAddress resolved = new InetSocketAddress(host, port);
+        if (resolved.isUnresolved()) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the host '" + host + "' is unknown");
+        }
+        return resolved;
+    }
+
+    public boolean isLoopback() {
+        return resolve().getAddress().isLoopbackAddress();
+    }
+
+    public Address plus(int ports) {
+        return new Address(host, port + ports);
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

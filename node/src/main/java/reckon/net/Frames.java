@@ -1,0 +1,68 @@
+package reckon.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import reckon.plan.Json;
+
+/**
+ * The wire form of a message: the frame's length, the message's family, the number of parts and their lengths, and then
+ * the parts, which are the message itself and its payloads. TLS guards the bytes.
+ */
+final class Frames {
+    static final int MAX_BYTES = 256 << 20;
+
+    record Frame(Object message, List<byte[]> payloads) {}
+
+    private final List<Class<?>> families;
+
+    Frames(List<Class<?>> families) {
+        this.families = families;
+    }
+
+    /** The buffer shares the payloads' arrays. */
+    ByteBuf encode(Object message, List<byte[]> payloads) {
+        byte[][] parts = new byte[payloads.size() + 2][];
+        parts[1] = Json.BINARY.writeValueAsBytes(message);
+        for (int i = 0; i < payloads.size(); i++) {
+            parts[i + 2] = payloads.get(i);
+        }
+        ByteBuffer header = ByteBuffer.allocate(Integer.BYTES * (parts.length + 2));
+        header.putInt(0).putInt(familyOf(message)).putInt(parts.length - 1);
+        long length = (long) header.capacity() - Integer.BYTES;
+        for (int i = 1; i < parts.length; i++) {
+            header.putInt(parts[i].length);
+            length += parts[i].length;
+        }
+        if (length > MAX_BYTES - Integer.BYTES) {
+            throw new IllegalArgumentException("a message of " + length + " bytes passes the limit of " + MAX_BYTES);
+        }
+        parts[0] = header.putInt(0, (int) length).array();
+        return Unpooled.wrappedBuffer(parts.length, parts);
+    }
+
+    /** @param frame without its length */
+    Frame decode(ByteBuf frame) {
+        Class<?> family = families.get(frame.readInt());
+        int count = frame.readInt();
+        ByteBuf lengths = frame.readSlice(count * Integer.BYTES);
+        List<byte[]> parts = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            byte[] part = new byte[lengths.readInt()];
+            frame.readBytes(part);
+            parts.add(part);
+        }
+        return new Frame(Json.BINARY.readValue(parts.getFirst(), family), parts.subList(1, count));
+    }
+
+    private int familyOf(Object message) {
+        for (int i = 0; i < families.size(); i++) {
+            if (families.get(i).isInstance(message)) {
+                return i;
+            }
+        }
+        throw new IllegalArgumentException(message.getClass() + " is in no family of messages");
+    }
+}

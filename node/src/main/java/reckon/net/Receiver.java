@@ -1,0 +1,15 @@
+package reckon.net;
+
+import java.util.List;
+
+/** What a node does with its messages. {@link Lane} says which thread calls. */
+public interface Receiver {
+    /** @param from the address on which the sender listens */
+    void onMessage(String from, Object message, List<byte[]> payloads);
+
+    /**
+     * A connection to the address was refused, timed out or has closed, so messages to it may have been lost. The next
+     * send connects again. Called on a network thread.
+     */
+    void onDisconnect(String address);
+}

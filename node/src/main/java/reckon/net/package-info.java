@@ -1,0 +1,2 @@
+/** Messages between nodes, over TCP with mutual TLS. */
+package reckon.net;

@@ -1,0 +1,140 @@
+package reckon.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TransportTest {
+    record Note(int number) {}
+
+    record Received(String from, Object message, List<byte[]> payloads) {}
+
+    static class Node implements Receiver, AutoCloseable {
+        final BlockingQueue<Received> messages = new LinkedBlockingQueue<>();
+        final BlockingQueue<String> disconnects = new LinkedBlockingQueue<>();
+        final Transport transport;
+
+        Node(Credentials credentials) throws IOException {
+            transport = new Transport(new Address("127.0.0.1", 0), credentials, List.of(Note.class), this);
+            transport.start();
+        }
+
+        @Override
+        public void onMessage(String from, Object message, List<byte[]> payloads) {
+            messages.add(new Received(from, message, payloads));
+        }
+
+        @Override
+        public void onDisconnect(String address) {
+            disconnects.add(address);
+        }
+
+        @Override
+        public void close() {
+            transport.close();
+        }
+    }
+
+    @TempDir
+    Path folder;
+
+    private Credentials credentials(String name) throws IOException {
+        return Certificates.create(folder.resolve(name), List.of());
+    }
+
+    @Test
+    void usesNativeTlsBecauseTheJdksIsSlowUntilCompiled() {
+        assertThat(OpenSsl.isAvailable()).isTrue();
+    }
+
+    @Test
+    void deliversInOrderWithPayloads() throws Exception {
+        Credentials credentials = credentials("a");
+        byte[] payload = new byte[300_000];
+        new Random(1).nextBytes(payload);
+        try (Node sender = new Node(credentials);
+                Node receiver = new Node(credentials)) {
+            for (int i = 0; i < 200; i++) {
+                var _ = sender.transport.send(
+                        receiver.transport.address(), Lane.BULK, new Note(i), List.of(payload, new byte[0]));
+            }
+            for (int i = 0; i < 200; i++) {
+                Received received = receiver.messages.poll(30, TimeUnit.SECONDS);
+                assertThat(received.message()).isEqualTo(new Note(i));
+                assertThat(received.from()).isEqualTo(sender.transport.address());
+                assertThat(received.payloads()).containsExactly(payload, new byte[0]);
+            }
+        }
+    }
+
+    @Test
+    void aBlockedBulkReceiverSlowsItsSenderButNotControlMessages() throws Exception {
+        Credentials credentials = credentials("a");
+        CountDownLatch release = new CountDownLatch(1);
+        try (Node sender = new Node(credentials);
+                Node receiver = new Node(credentials) {
+                    @Override
+                    public void onMessage(String from, Object message, List<byte[]> payloads) {
+                        try {
+                            if (!payloads.isEmpty()) {
+                                release.await();
+                            }
+                        } catch (InterruptedException e) {
+                            throw new IllegalStateException(e);
+                        }
+                        super.onMessage(from, message, List.of());
+                    }
+                }) {
+            String to = receiver.transport.address();
+            byte[] megabyte = new byte[1 << 20];
+            CompletableFuture<Void> last = null;
+            for (int i = 0; i < 100; i++) {
+                last = sender.transport.send(to, Lane.BULK, new Note(i), List.of(megabyte));
+            }
+            sender.transport.send(to, new Note(-1));
+            assertThat(receiver.messages.poll(30, TimeUnit.SECONDS).message()).isEqualTo(new Note(-1));
+            Thread.sleep(500);
+            assertThat(last).isNotDone();
+            release.countDown();
+            last.get(30, TimeUnit.SECONDS);
+        }
+    }
+
+    @Test
+    void tellsOfANodeThatIsGone() throws Exception {
+        Credentials credentials = credentials("a");
+        try (Node sender = new Node(credentials)) {
+            String gone;
+            try (Node receiver = new Node(credentials)) {
+                gone = receiver.transport.address();
+                sender.transport.send(gone, new Note(1));
+                assertThat(receiver.messages.poll(30, TimeUnit.SECONDS)).isNotNull();
+            }
+            assertThat(sender.disconnects.poll(30, TimeUnit.SECONDS)).isEqualTo(gone);
+            assertThat(sender.transport.send(gone, Lane.BULK, new Note(2), List.of()))
+                    .failsWithin(30, TimeUnit.SECONDS);
+            assertThat(sender.disconnects.poll(30, TimeUnit.SECONDS)).isEqualTo(gone);
+        }
+    }
+
+    @Test
+    void hearsNothingFromAnotherCluster() throws Exception {
+        try (Node stranger = new Node(credentials("a"));
+                Node receiver = new Node(credentials("b"))) {
+            stranger.transport.send(receiver.transport.address(), new Note(1));
+            assertThat(stranger.disconnects.poll(30, TimeUnit.SECONDS)).isEqualTo(receiver.transport.address());
+            assertThat(receiver.messages).isEmpty();
+        }
+    }
+}
