@@ -1,0 +1,179 @@
+package reckon.ledger;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.RunFate;
+
+/** The ledger's contents. {@link LedgerState} holds the rules by which they change. */
+final class Book implements LedgerView {
+    /** The contents as a stored format. Lists keep the orders that decisions depend on. */
+    record Stored(
+            List<String> ledgerIds,
+            long appliedIndex,
+            SortedMap<String, Long> series,
+            List<Run> runs,
+            SortedMap<String, Execution> executions,
+            List<Publication> unpublished) {}
+
+    private final List<String> ledgerIds = new ArrayList<>();
+    private final SortedMap<String, Long> series = new TreeMap<>();
+    private final Map<String, Run> runsById = new LinkedHashMap<>();
+    private final Map<String, String> idsByKey = new HashMap<>();
+    private final Map<String, Execution> executions = new LinkedHashMap<>();
+    private final Map<String, Publication> unpublished = new LinkedHashMap<>();
+    private long appliedIndex = -1;
+
+    Book() {}
+
+    Book(Stored stored) {
+        ledgerIds.addAll(stored.ledgerIds());
+        appliedIndex = stored.appliedIndex();
+        series.putAll(stored.series());
+        for (Run run : stored.runs()) {
+            put(run);
+            Execution execution = stored.executions().get(run.id());
+            if (execution != null) {
+                executions.put(run.id(), execution);
+            }
+        }
+        stored.unpublished().forEach(this::awaitPublication);
+    }
+
+    Stored stored() {
+        return new Stored(
+                List.copyOf(ledgerIds), appliedIndex, series(), runs(), new TreeMap<>(executions), unpublished());
+    }
+
+    void advanceTo(long index) {
+        appliedIndex = index;
+    }
+
+    void identify(String ledgerId) {
+        ledgerIds.add(ledgerId);
+    }
+
+    /** Ids tell the ledger and the entry. The time keeps them new even if every disk is rolled back. */
+    String newRunId(long admittedAtMillis) {
+        return ledgerId() + "-" + appliedIndex + "-" + Long.toUnsignedString(admittedAtMillis, Character.MAX_RADIX);
+    }
+
+    /** Records a run in place of its key's earlier one, and drops what its state no longer needs. */
+    Run put(Run run) {
+        String earlier = idsByKey.put(run.key(), run.id());
+        if (earlier != null && !earlier.equals(run.id())) {
+            runsById.remove(earlier);
+            executions.remove(earlier);
+            unpublished.remove(earlier);
+        }
+        runsById.put(run.id(), run);
+        if (!run.state().isUndecided()) {
+            executions.remove(run.id());
+        }
+        if (run.state() == Run.State.PUBLISHED) {
+            unpublished.remove(run.id());
+        }
+        return run;
+    }
+
+    void put(String runId, Execution execution) {
+        executions.put(runId, execution);
+    }
+
+    void awaitPublication(Publication publication) {
+        unpublished.put(publication.receipt().runId(), publication);
+    }
+
+    /** A series never moves back. */
+    void advanceSeries(String name, long last) {
+        series.merge(name, last, Math::max);
+    }
+
+    @Override
+    public String ledgerId() {
+        return ledgerIds.isEmpty() ? "" : ledgerIds.getLast();
+    }
+
+    @Override
+    public long appliedIndex() {
+        return appliedIndex;
+    }
+
+    @Override
+    public Optional<Run> run(String key) {
+        return Optional.ofNullable(idsByKey.get(key)).map(runsById::get);
+    }
+
+    @Override
+    public Optional<Run> runById(String runId) {
+        return Optional.ofNullable(runsById.get(runId));
+    }
+
+    @Override
+    public List<Run> runs() {
+        return List.copyOf(runsById.values());
+    }
+
+    @Override
+    public List<Run> undecided() {
+        return executions.keySet().stream()
+                .map(id -> Objects.requireNonNull(runsById.get(id)))
+                .toList();
+    }
+
+    @Override
+    public Optional<Execution> execution(String runId) {
+        return Optional.ofNullable(executions.get(runId));
+    }
+
+    @Override
+    public List<Publication> unpublished() {
+        return List.copyOf(unpublished.values());
+    }
+
+    @Override
+    public SortedMap<String, Long> series() {
+        return Collections.unmodifiableSortedMap(new TreeMap<>(series));
+    }
+
+    /** Comparing log indexes would not do: a ledger that was rolled back soon passes the lost index again. */
+    @Override
+    public List<Receipt> unknownOf(List<Receipt> receipts) {
+        return receipts.stream()
+                .filter(receipt -> runById(receipt.runId())
+                        .filter(run -> run.state().isCommitted())
+                        .isEmpty())
+                .toList();
+    }
+
+    @Override
+    public RunFate fateOf(String runId) {
+        Run run = runsById.get(runId);
+        if (run == null) {
+            return wasAdmitted(runId) ? RunFate.FAILED : RunFate.OPEN;
+        }
+        return switch (run.state()) {
+            case QUEUED, RUNNING, COMMITTED -> RunFate.OPEN;
+            case PUBLISHED -> RunFate.PUBLISHED;
+            case FAILED -> RunFate.FAILED;
+        };
+    }
+
+    /** A failed run's record gives way to its key's next run, but its id still shows that it came before. */
+    private boolean wasAdmitted(String runId) {
+        String[] parts = runId.split("-");
+        return parts.length == 3
+                && ledgerIds.contains(parts[0])
+                && parts[1].matches("[0-9]{1,18}")
+                && Long.parseLong(parts[1]) <= appliedIndex;
+    }
+}

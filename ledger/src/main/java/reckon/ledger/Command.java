@@ -1,0 +1,83 @@
+package reckon.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.SortedMap;
+import reckon.plan.Receipt;
+import reckon.plan.TaskReport.OutputFile;
+
+/** One change to the ledger. The names of these records and of their components are a stored format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Command {
+    /** A step of one run. It counts only if it enters the log in the term of the leader that decided on it. */
+    sealed interface Step extends Command {
+        String runId();
+
+        long term();
+    }
+
+    /**
+     * Starts a run, or finds the one that has this key. Answered by {@link Reply.Admitted}.
+     *
+     * @param digest of the SQL, the variables and the input files
+     * @param deadlineMillis since the epoch, or 0 for none; the leader enforces it
+     * @param plan opaque, of any size, and kept until the run is committed or fails
+     */
+    record Admit(
+            String key,
+            String digest,
+            boolean drawsNumbers,
+            boolean again,
+            long admittedAtMillis,
+            long deadlineMillis,
+            byte[] plan)
+            implements Command {}
+
+    /**
+     * One round. Answered by {@link Reply.Verdicts}.
+     *
+     * @param lost names of things, such as attempts, on which no item of this execution may rest from now on
+     */
+    record Agree(String runId, long term, int execution, List<Item> items, List<String> lost) implements Step {}
+
+    /** Forgets every item of an execution and starts the next. Answered by {@link Reply.Changed}. */
+    record Restart(String runId, long term, int execution) implements Step {}
+
+    /**
+     * Commits a run. Answered by {@link Reply.Changed}, also when it is repeated.
+     *
+     * @param seriesSeen where the series stood for the tasks that numbered
+     * @param drawn how many numbers the run used of each series
+     * @param summary the run's figures, as opaque JSON
+     */
+    record Publish(
+            String runId,
+            long term,
+            int execution,
+            SortedMap<String, Long> seriesSeen,
+            SortedMap<String, Long> drawn,
+            List<OutputFile> files,
+            String summary)
+            implements Step {}
+
+    /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
+    record Fail(String runId, long term, String error, String summary) implements Step {}
+
+    /** A user's wish to end a run that is not committed. Answered by {@link Reply.Changed}. */
+    record Cancel(String key) implements Command {}
+
+    /** Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}. */
+    record MarkPublished(String runId) implements Command {}
+
+    /** Continues a series from an older system. */
+    record StartSeries(String name, long last) implements Command {}
+
+    /** Once it is applied, a local read sees everything that was committed before it was submitted. */
+    record NoOp() implements Command {}
+
+    /** Learns the published runs that the ledger lacks. If there are any, every unfinished run fails. */
+    record CatchUp(List<Receipt> receipts) implements Command {}
+
+    /** Gives the ledger its id: once at first, and again after a recovery that may have lost entries. */
+    record Identify(String ledgerId) implements Command {}
+}

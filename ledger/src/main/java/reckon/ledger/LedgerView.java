@@ -1,0 +1,42 @@
+package reckon.ledger;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.RunFate;
+
+/** Reads of the ledger as of the last applied entry. What they return never changes. */
+public interface LedgerView {
+    /** Empty until the first leader has chosen one. */
+    String ledgerId();
+
+    long appliedIndex();
+
+    /** The latest run of a key. */
+    Optional<Run> run(String key);
+
+    Optional<Run> runById(String runId);
+
+    /** The latest run of every key, oldest first. */
+    List<Run> runs();
+
+    /** The queued and running runs, oldest first. */
+    List<Run> undecided();
+
+    /** Present while the run is queued or running. */
+    Optional<Execution> execution(String runId);
+
+    /** The committed runs that are not known to be visible, in the order in which they must become so. */
+    List<Publication> unpublished();
+
+    /** The last number of every series. */
+    SortedMap<String, Long> series();
+
+    /** The receipts of runs that this ledger never committed. While there are any, nothing may be admitted. */
+    List<Receipt> unknownOf(List<Receipt> receipts);
+
+    /** Safe to act on even when this view is stale, since a run that it has not heard of is open. */
+    RunFate fateOf(String runId);
+}

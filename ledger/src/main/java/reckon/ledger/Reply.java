@@ -1,0 +1,50 @@
+package reckon.ledger;
+
+import java.util.List;
+
+/** The ledger's answer to a command. */
+public sealed interface Reply {
+    /** @param attached whether the key already had this run, in whatever state */
+    record Admitted(Run run, boolean attached) implements Reply {}
+
+    /** One for each item, in their order. */
+    record Verdicts(List<Verdict> verdicts) implements Reply {}
+
+    /** The run as it now stands. */
+    record Changed(Run run) implements Reply {}
+
+    record Done() implements Reply {}
+
+    /** Nothing changed. The message is for the user. */
+    record Refused(Reason reason, String message) implements Reply {}
+
+    enum Verdict {
+        /** Now or earlier, with this very value. */
+        ACCEPTED,
+        /** It rests on something lost or rejected. It may be proposed again, alone. */
+        STALE,
+        /** Another value was accepted under its name, and stands. */
+        CONFLICT
+    }
+
+    enum Reason {
+        /** The key has a run with other SQL, variables or input files. */
+        KEY_TAKEN,
+        /** The same work draws numbers under another key. */
+        ALREADY_BILLED,
+        TOO_MANY_RUNS,
+        NO_SUCH_RUN,
+        /** The run is queued or has ended. */
+        WRONG_STATE,
+        /** A committed run never fails. */
+        ALREADY_COMMITTED,
+        /** The proposer is no longer the leader that it was. */
+        STALE_TERM,
+        STALE_EXECUTION,
+        SERIES_MOVED,
+        SERIES_EXISTS,
+        /** A run is numbering. */
+        SERIES_BUSY,
+        INVALID
+    }
+}

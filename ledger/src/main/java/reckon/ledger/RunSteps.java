@@ -1,0 +1,141 @@
+package reckon.ledger;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+import reckon.ledger.Run.State;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+
+/** The rules for a run between its admission and its end. */
+final class RunSteps {
+    /** Errors can quote a row, and a run's record is kept for good. */
+    private static final int MAX_ERROR_CHARACTERS = 4_000;
+
+    private final Book book;
+
+    RunSteps(Book book) {
+        this.book = book;
+    }
+
+    Reply apply(Command.Step step, long entryTerm, int entries) {
+        Run found = book.runById(step.runId()).orElse(null);
+        if (found == null) {
+            return new Refused(Reason.NO_SUCH_RUN, "There is no run " + step.runId());
+        }
+        Run run = book.put(found.plus(0, entries));
+        if (step instanceof Command.Publish && run.state().isCommitted()) {
+            return new Reply.Changed(run);
+        }
+        if (step.term() != entryTerm) {
+            return new Refused(
+                    Reason.STALE_TERM, "Decided in term %d, but logged in term %d".formatted(step.term(), entryTerm));
+        }
+        return switch (step) {
+            case Command.Fail fail -> fail(run, fail.error(), fail.summary());
+            case Command.Agree agree -> agree(run, agree);
+            case Command.Restart restart -> restart(run, restart.execution());
+            case Command.Publish publish -> publish(run, publish);
+        };
+    }
+
+    Reply fail(Run run, String error, String summary) {
+        if (run.state().isCommitted()) {
+            return new Refused(Reason.ALREADY_COMMITTED, "Run '" + run.key() + "' is already committed");
+        }
+        if (run.state() == State.FAILED) {
+            return new Reply.Changed(run);
+        }
+        String kept = error.length() <= MAX_ERROR_CHARACTERS ? error : error.substring(0, MAX_ERROR_CHARACTERS) + "...";
+        return new Reply.Changed(
+                book.put(run.in(State.FAILED, new Run.Result(Collections.emptySortedMap(), summary, kept))));
+    }
+
+    private Reply agree(Run run, Command.Agree agree) {
+        Refused refused = unlessExecuting(run, agree.execution());
+        if (refused != null) {
+            return refused;
+        }
+        Execution.Judged judged = executionOf(run).judge(agree.items(), agree.lost());
+        book.put(run.id(), judged.next());
+        book.put(run.plus(1, 0));
+        return new Reply.Verdicts(judged.verdicts());
+    }
+
+    private Reply restart(Run run, int number) {
+        if (unlessExecuting(run, number + 1) == null) {
+            return new Reply.Changed(run);
+        }
+        Refused refused = unlessExecuting(run, number);
+        if (refused != null) {
+            return refused;
+        }
+        Execution execution = executionOf(run);
+        book.put(run.id(), Execution.fresh(execution.plan(), number + 1, execution.series()));
+        return new Reply.Changed(book.put(run.plus(1, 0)));
+    }
+
+    private Reply publish(Run run, Command.Publish publish) {
+        Refused refused = unlessExecuting(run, publish.execution());
+        if (refused != null) {
+            return refused;
+        }
+        SortedMap<String, Long> series = book.series();
+        SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
+        for (Map.Entry<String, Long> draw : publish.drawn().entrySet()) {
+            String name = draw.getKey();
+            long count = draw.getValue();
+            long last = series.getOrDefault(name, 0L);
+            long seen = publish.seriesSeen().getOrDefault(name, 0L);
+            if (seen != last) {
+                return new Refused(Reason.SERIES_MOVED, "Series '%s' moved from %d to %d".formatted(name, seen, last));
+            }
+            if (!run.drawsNumbers() || count < 1 || count > Long.MAX_VALUE - last) {
+                return new Refused(
+                        Reason.INVALID,
+                        "Run '%s' cannot draw %d numbers of series '%s'".formatted(run.key(), count, name));
+            }
+            drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
+        }
+        return commit(run, new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""), publish);
+    }
+
+    private Reply commit(Run run, Run.Result result, Command.Publish publish) {
+        result.drawn().forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
+        Receipt receipt = new Receipt(
+                book.ledgerId(),
+                book.appliedIndex(),
+                run.id(),
+                run.key(),
+                run.digest(),
+                run.drawsNumbers(),
+                run.admittedAtMillis(),
+                result.drawn(),
+                book.series(),
+                result.summary());
+        book.awaitPublication(new Publication(receipt, List.copyOf(publish.files())));
+        // The entry that will mark it published is counted now, since its client does not wait for that one.
+        return new Reply.Changed(book.put(run.in(State.COMMITTED, result).plus(1, 1)));
+    }
+
+    private @Nullable Refused unlessExecuting(Run run, int number) {
+        if (run.state() != State.RUNNING) {
+            return new Refused(Reason.WRONG_STATE, "Run '%s' is %s".formatted(run.key(), run.state()));
+        }
+        int current = executionOf(run).number();
+        return current == number
+                ? null
+                : new Refused(
+                        Reason.STALE_EXECUTION,
+                        "Run '%s' is in execution %d, not %d".formatted(run.key(), current, number));
+    }
+
+    private Execution executionOf(Run run) {
+        return book.execution(run.id()).orElseThrow();
+    }
+}

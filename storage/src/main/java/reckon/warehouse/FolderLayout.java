@@ -1,0 +1,26 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The places of a warehouse in a folder. Staging is its sibling: out of readers' sight, but within a link's reach. */
+record FolderLayout(Path warehouse) {
+    FolderLayout {
+        warehouse = warehouse.toAbsolutePath().normalize();
+    }
+
+    /** A warehouse that is a symbolic link to another disk stages on that disk. */
+    Path staging() throws IOException {
+        Path real = Files.exists(warehouse) ? warehouse.toRealPath() : warehouse;
+        return real.resolveSibling(real.getFileName() + ".staging");
+    }
+
+    Path staging(String runId) throws IOException {
+        return staging().resolve(Names.encode(runId));
+    }
+
+    Path run(String key) {
+        return warehouse.resolve(Names.encode(key));
+    }
+}

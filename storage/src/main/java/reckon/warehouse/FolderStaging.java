@@ -1,0 +1,49 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import reckon.plan.TaskReport.OutputFile;
+
+/** Attempts write straight into the run's staging folder, which every machine shares. */
+final class FolderStaging implements Staging {
+    private final Disk disk;
+    private final Path folder;
+
+    FolderStaging(FolderLayout layout, String runId) {
+        this(layout, runId, Disk.PLAIN);
+    }
+
+    FolderStaging(FolderLayout layout, String runId, Disk disk) {
+        this.disk = disk;
+        try {
+            this.folder = layout.staging(runId);
+        } catch (IOException e) {
+            throw Disk.failure("find the warehouse " + layout.warehouse(), e);
+        }
+    }
+
+    @Override
+    public Path folder() {
+        return folder;
+    }
+
+    @Override
+    public File create(String table, String attempt) {
+        try {
+            disk.createFolders(folder);
+        } catch (IOException e) {
+            throw Disk.failure("create " + folder, e);
+        }
+        return new LocalFile(disk, folder.resolve(Names.newFile(attempt)), (path, rows) -> {
+            disk.sync(path);
+            // A committed run names this file, so every name on the way to it must outlast a power loss too.
+            Path staging = Objects.requireNonNull(folder.getParent());
+            disk.sync(folder);
+            disk.sync(staging);
+            disk.sync(Objects.requireNonNull(staging.getParent()));
+            return new OutputFile(table, path.toString(), rows, Files.size(path));
+        });
+    }
+}

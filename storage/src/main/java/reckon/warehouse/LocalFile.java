@@ -1,0 +1,50 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import reckon.plan.TaskReport.OutputFile;
+
+/** An attempt's file on the local disk. It stays there only if that is where it was made durable. */
+final class LocalFile implements Staging.File {
+    interface Finisher {
+        OutputFile finish(Path path, long rows) throws IOException;
+    }
+
+    private final Disk disk;
+    private final Path path;
+    private final Finisher finisher;
+    private boolean stays;
+
+    LocalFile(Disk disk, Path path, Finisher finisher) {
+        this.disk = disk;
+        this.path = path;
+        this.finisher = finisher;
+    }
+
+    @Override
+    public Path path() {
+        return path;
+    }
+
+    @Override
+    public OutputFile finish(long rows) {
+        try {
+            OutputFile file = finisher.finish(path, rows);
+            stays = file.location().equals(path.toString());
+            return file;
+        } catch (IOException e) {
+            throw Disk.failure("store " + path, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (!stays) {
+                disk.deleteTree(path);
+            }
+        } catch (IOException e) {
+            throw Disk.failure("delete " + path, e);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package reckon.warehouse;
+
+import java.io.InputStream;
+import java.util.List;
+import reckon.plan.Json;
+import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
+
+/**
+ * The stored description of a published run. The files come last, so that listing the receipts need not read them.
+ *
+ * @param files in a folder, relative to the run's; on an object store, whole addresses
+ */
+record Manifest(int format, Receipt receipt, List<OutputFile> files) {
+    static final String FILE_NAME = "_run.json";
+    private static final int FORMAT = 1;
+
+    Manifest(Receipt receipt, List<OutputFile> files) {
+        this(FORMAT, receipt, files);
+    }
+
+    byte[] bytes() {
+        return Json.TEXT.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+    }
+
+    static Manifest read(InputStream in, String location, boolean withFiles) {
+        try (JsonParser parser = Json.TEXT.createParser(in)) {
+            parser.nextToken();
+            int format = field(parser, "format", Integer.class, location);
+            if (format != FORMAT) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "%s has format %d, and this release reads format %d".formatted(location, format, FORMAT));
+            }
+            Receipt receipt = field(parser, "receipt", Receipt.class, location);
+            return new Manifest(
+                    receipt, withFiles ? List.of(field(parser, "files", OutputFile[].class, location)) : List.of());
+        } catch (JacksonException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.TRANSIENT, "Cannot read " + location + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static <T> T field(JsonParser parser, String name, Class<T> type, String location) {
+        if (!name.equals(parser.nextName())) {
+            throw new ReckonException(ReckonException.Kind.DATA, location + " is damaged: it lacks '" + name + "'");
+        }
+        parser.nextToken();
+        return Json.TEXT
+                .readerFor(type)
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readValue(parser);
+    }
+
+    /** Publishing twice is harmless, but a key never takes a second run. */
+    void checkIsOf(Receipt wanted, String location) {
+        if (!receipt.runId().equals(wanted.runId())) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "%s holds run %s of key '%s', so run %s cannot be published there. Run 'reckon coordinator recover'."
+                            .formatted(location, receipt.runId(), receipt.key(), wanted.runId()));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package reckon.warehouse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.concurrent.ThreadLocalRandom;
+import reckon.plan.ReckonException;
+
+/** Users' text as one part of a path. Different texts give different names. */
+final class Names {
+    private static final int MAX_TEXT_BYTES = 1_000;
+    private static final int MAX_NAME_CHARACTERS = 200;
+    private static final int HASH_CHARACTERS = 32;
+    private static final HexFormat HEX = HexFormat.of().withUpperCase();
+
+    private Names() {}
+
+    static void checked(String what, String text) {
+        if (text.isEmpty() || text.getBytes(UTF_8).length > MAX_TEXT_BYTES) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "A %s needs 1 to %d bytes".formatted(what, MAX_TEXT_BYTES));
+        }
+    }
+
+    /** A leading dot is escaped too, for it would hide the folder or leave the warehouse. */
+    static String encode(String text) {
+        StringBuilder name = new StringBuilder();
+        for (byte next : text.getBytes(UTF_8)) {
+            boolean plain = next > 0 && (Character.isLetterOrDigit(next) || next == '-' || next == '_');
+            if (plain || (next == '.' && !name.isEmpty())) {
+                name.append((char) next);
+            } else {
+                name.append('%').append(HEX.toHexDigits(next));
+            }
+        }
+        return name.length() <= MAX_NAME_CHARACTERS
+                ? name.toString()
+                : name.substring(0, MAX_NAME_CHARACTERS - HASH_CHARACTERS - 1) + "~" + hash(text);
+    }
+
+    /** The random part keeps an attempt apart from its namesake under another leader. */
+    static String newFile(String attempt) {
+        return encode(attempt) + "-" + unique() + ".parquet";
+    }
+
+    static String unique() {
+        return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+    }
+
+    private static String hash(String text) {
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
+            return HEX.formatHex(hash, 0, HASH_CHARACTERS / 2);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

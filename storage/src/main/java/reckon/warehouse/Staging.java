@@ -1,0 +1,31 @@
+package reckon.warehouse;
+
+import java.nio.file.Path;
+import reckon.plan.RunSettings;
+import reckon.plan.TaskReport.OutputFile;
+
+/** Where one run's attempts put their output files, outside the warehouse. Any thread may call; calls block on I/O. */
+public interface Staging {
+    /** One private file. Closing it without {@link #finish} deletes what was written. */
+    interface File extends AutoCloseable {
+        /** A local path that does not exist yet, in a folder that does. */
+        Path path();
+
+        /** Makes the written and closed file durable, by syncing or uploading it. */
+        OutputFile finish(long rows);
+
+        @Override
+        void close();
+    }
+
+    /** @param scratch a local folder, for files on their way to an object store */
+    static Staging open(RunSettings settings, Path scratch) {
+        return new FolderStaging(new FolderLayout(Path.of(settings.warehouse())), settings.runId());
+    }
+
+    /** The folder under which every {@link File#path} lies, for confining a database to it. */
+    Path folder();
+
+    /** A new file at each call, whatever the arguments. */
+    File create(String table, String attempt);
+}
