@@ -1,0 +1,87 @@
+package reckon.columns;
+
+import reckon.plan.ReckonException;
+
+/**
+ * An open hash table from the lower half of a row's hash, its tag, to a number that names the row. The caller compares
+ * the rows themselves, and goes on with {@link #findAfter} when only the tags were equal. It never has to read a row to
+ * grow, or to pass over another key.
+ */
+public final class HashSlots {
+    public static final int FREE = -1;
+
+    private static final int MAX_BITS = 30;
+
+    /** The tag above the number plus one, or zero. */
+    private long[] slots = new long[2];
+
+    /** Turns a tag into its first slot. The top bits choose it, so growing writes the new table in order. */
+    private int shift = Integer.SIZE - 1;
+
+    @SuppressWarnings("UnusedVariable") // Written only, so that the compiler keeps the loads of prefetch.
+    private long touched;
+
+    /** Makes room for this many entries in all. Slots that were found before it are void. */
+    public void reserve(long entries) {
+        if (entries * 2 <= slots.length) {
+            return;
+        }
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(entries * 2 - 1);
+        if (bits > MAX_BITS) {
+            throw new ReckonException(ReckonException.Kind.MEMORY, "One task holds more than 500 million keys");
+        }
+        long[] old = slots;
+        slots = new long[1 << bits];
+        shift = Integer.SIZE - bits;
+        for (long entry : old) {
+            if (entry != 0) {
+                int slot = (int) (entry >>> 32) >>> shift;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & (slots.length - 1);
+                }
+                slots[slot] = entry;
+            }
+        }
+    }
+
+    /** Loads the first slots of many hashes at once. Found one by one, each would wait for memory alone. */
+    public void prefetch(long[] hashes, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += slots[(int) hashes[i] >>> shift];
+        }
+        if (sum == 1) {
+            touched = sum;
+        }
+    }
+
+    /** The first slot that is free or has the hash's tag. */
+    public int find(long hash) {
+        return findFrom((int) hash, (int) hash >>> shift);
+    }
+
+    public int findAfter(long hash, int slot) {
+        return findFrom((int) hash, (slot + 1) & (slots.length - 1));
+    }
+
+    /** The number in a slot, or {@link #FREE}. */
+    public int get(int slot) {
+        return (int) slots[slot] - 1;
+    }
+
+    public void set(int slot, long hash, int number) {
+        slots[slot] = hash << 32 | (number + 1L);
+    }
+
+    public long sizeInBytes() {
+        return (long) Long.BYTES * slots.length;
+    }
+
+    private int findFrom(int tag, int first) {
+        int slot = first;
+        while (slots[slot] != 0 && (int) (slots[slot] >>> 32) != tag) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,133 @@
+package reckon.columns;
+
+import java.util.Arrays;
+import java.util.List;
+import reckon.columns.Vector.Bytes;
+import reckon.columns.Vector.Longs;
+import reckon.plan.Expr.Comparison;
+
+/** The loops behind a {@link Mask}. Those that compare take {@link Canonical} vectors, and order NULL last. */
+final class Masks {
+    private Masks() {}
+
+    static byte[] constant(int rows, boolean holds) {
+        byte[] mask = new byte[rows];
+        Arrays.fill(mask, bit(holds));
+        return mask;
+    }
+
+    static byte[] all(List<Mask> terms, Batch batch) {
+        byte[] mask = constant(batch.rows(), true);
+        for (Mask term : terms) {
+            byte[] more = term.of(batch);
+            for (int i = 0; i < mask.length; i++) {
+                mask[i] &= more[i];
+            }
+        }
+        return mask;
+    }
+
+    static byte[] any(List<Mask> terms, Batch batch) {
+        byte[] mask = new byte[batch.rows()];
+        for (Mask term : terms) {
+            byte[] more = term.of(batch);
+            for (int i = 0; i < mask.length; i++) {
+                mask[i] |= more[i];
+            }
+        }
+        return mask;
+    }
+
+    /** Keeps the mask if the test was wanted true, else inverts it. */
+    static byte[] wanting(boolean wanted, byte[] mask) {
+        for (int i = 0; !wanted && i < mask.length; i++) {
+            mask[i] ^= 1;
+        }
+        return mask;
+    }
+
+    /** Gives the vector's NULL rows one outcome. */
+    static byte[] atNulls(Vector vector, boolean holds, byte[] mask) {
+        boolean[] nulls = vector.nulls();
+        for (int i = 0; nulls != null && i < mask.length; i++) {
+            mask[i] = nulls[i] ? bit(holds) : mask[i];
+        }
+        return mask;
+    }
+
+    /** The outcomes of a comparison as three bits: for less, for equal and for greater. */
+    static int outcomes(Comparison comparison) {
+        return switch (comparison) {
+            case LESS -> 0b001;
+            case EQUAL, NOT_DISTINCT -> 0b010;
+            case LESS_OR_EQUAL -> 0b011;
+            case GREATER -> 0b100;
+            case NOT_EQUAL, DISTINCT -> 0b101;
+            case GREATER_OR_EQUAL -> 0b110;
+        };
+    }
+
+    /** A step is 1 for a column, and 0 for a constant, which has one row. */
+    static byte[] compare(int outcomes, Vector left, int leftStep, Vector right, int rightStep, int rows) {
+        byte[] mask = new byte[rows];
+        for (int i = 0; i < rows; i++) {
+            mask[i] = outcome(outcomes, Integer.signum(Values.compare(left, i * leftStep, right, i * rightStep)));
+        }
+        return mask;
+    }
+
+    /** Takes no notice of NULLs. */
+    static byte[] compare(int outcomes, Longs left, long right, int rows) {
+        long[] values = left.values();
+        byte[] mask = new byte[rows];
+        for (int i = 0; i < rows; i++) {
+            mask[i] = outcome(outcomes, sign(values[i], right));
+        }
+        return mask;
+    }
+
+    static byte[] found(int[] matches) {
+        byte[] mask = new byte[matches.length];
+        for (int i = 0; i < mask.length; i++) {
+            mask[i] = (byte) (~matches[i] >>> 31);
+        }
+        return mask;
+    }
+
+    /** Whether each string holds the part; at its start, at its end, or at both if it must. */
+    static byte[] holding(Bytes strings, int rows, byte[] part, boolean atStart, boolean atEnd) {
+        byte[] mask = new byte[rows];
+        for (int i = 0; i < rows; i++) {
+            int first = strings.offsets()[i];
+            int last = strings.offsets()[i + 1] - part.length;
+            if (first <= last) {
+                mask[i] = bit(startsBetween(strings.data(), part, atEnd ? last : first, atStart ? first : last));
+            }
+        }
+        return mask;
+    }
+
+    private static boolean startsBetween(byte[] data, byte[] part, int first, int last) {
+        for (int at = first; at <= last; at++) {
+            if (part.length == 0
+                    || (data[at] == part[0] && Arrays.equals(data, at, at + part.length, part, 0, part.length))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Without a branch, which unsorted data would defeat. The halves cannot overflow; the last bits break ties. */
+    private static int sign(long left, long right) {
+        long halves = (left >> 1) - (right >> 1);
+        return Long.signum(2L * Long.signum(halves) + (left & 1) - (right & 1));
+    }
+
+    private static byte outcome(int outcomes, int sign) {
+        return (byte) (outcomes >> (sign + 1) & 1);
+    }
+
+    private static byte bit(boolean holds) {
+        return holds ? (byte) 1 : (byte) 0;
+    }
+}

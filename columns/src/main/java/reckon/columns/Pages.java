@@ -1,0 +1,39 @@
+package reckon.columns;
+
+/**
+ * The form in which rows cross the wire. A page describes itself, and has no checksum: the exchange adds one.
+ *
+ * <pre>
+ * page    = version, rows, columns, vector...
+ * vector  = form (with a flag for NULLs), [NULL bitmap], content
+ * content = numbers | numbers numbers | strings | numbers, words, strings | numbers, vector | fields, vector...
+ * strings = numbers (the lengths), bytes
+ * numbers = bits, base, [divisor, (value - base) / divisor for each value, in that many bits]
+ * </pre>
+ *
+ * Counts are variable-length integers. The numbers of a column leave out its NULLs.
+ */
+public final class Pages {
+    static final int VERSION = 1;
+
+    static final int LONGS = 0;
+    static final int WIDES = 1;
+    static final int BYTES = 2;
+    static final int DICTIONARY = 3;
+    static final int LISTS = 4;
+    static final int STRUCTS = 5;
+    static final int HAS_NULLS = 0x40;
+
+    /** Wider numbers take all 64 bits, so that any number can be read with one load. */
+    static final int MAX_PACKED_BITS = 56;
+
+    private Pages() {}
+
+    public static byte[] encode(Batch batch) {
+        return new PageWriter().write(batch, 0, batch.rows());
+    }
+
+    public static Batch decode(byte[] page) {
+        return new PageReader(page).read();
+    }
+}

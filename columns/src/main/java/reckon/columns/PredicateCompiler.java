@@ -1,0 +1,183 @@
+package reckon.columns;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reckon.columns.Vector.Longs;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Type;
+
+/**
+ * Turns a predicate into a {@link Mask}. A mask asks either "is it true?" or "is it false?", and NULL answers no to
+ * both. So NOT only changes the question, and three-valued logic needs no third value.
+ */
+final class PredicateCompiler {
+    /** Up to this many candidates of an IN are compared in turn, and more are hashed. */
+    private static final int MAX_COMPARED_CANDIDATES = 4;
+
+    private static final Pattern PLAIN_LIKE = Pattern.compile("(%?)([^%_\\\\]*)(%?)");
+
+    private final List<Column> layout;
+
+    PredicateCompiler(List<Column> layout) {
+        this.layout = layout;
+    }
+
+    Optional<Mask> compile(Expr predicate, boolean wanted) {
+        List<Column> reads = List.copyOf(predicate.reads());
+        if (reads.size() == 1 && reads.getFirst().type().kind() == Type.Kind.VARCHAR) {
+            int position = Batches.positions(reads, layout)[0];
+            return new PredicateCompiler(reads).byRow(predicate, wanted).map(test -> new WordMask(position, test));
+        }
+        return byRow(predicate, wanted);
+    }
+
+    private Optional<Mask> byRow(Expr predicate, boolean wanted) {
+        return switch (predicate) {
+            case Expr.Not not -> compile(not.input(), !wanted);
+            case Expr.And and -> combine(and.terms(), wanted, wanted);
+            case Expr.Or or -> combine(or.terms(), wanted, !wanted);
+            case Expr.Compare compare -> compare(compare, wanted);
+            case Expr.In in -> in(in, wanted);
+            case Expr.Call call -> match(call, wanted);
+            case Expr.IsNull test -> isNull(test.input(), wanted);
+            case Expr.Ref _, Expr.Literal _, Expr.Cast _ ->
+                compare(new Expr.Compare(Comparison.EQUAL, predicate, Expr.Literal.TRUE), wanted);
+            case Expr.Case _, Expr.Template _, Expr.TaskIndex _ -> Optional.empty();
+        };
+    }
+
+    private Optional<Mask> combine(List<Expr> terms, boolean wanted, boolean needsAll) {
+        List<Mask> masks =
+                terms.stream().flatMap(term -> compile(term, wanted).stream()).toList();
+        if (masks.size() < terms.size()) {
+            return Optional.empty();
+        }
+        return Optional.of(needsAll ? batch -> Masks.all(masks, batch) : batch -> Masks.any(masks, batch));
+    }
+
+    private Optional<Mask> isNull(Expr input, boolean wanted) {
+        return Operands.compile(input, layout)
+                .map(operand ->
+                        batch -> Masks.atNulls(operand.apply(batch), wanted, Masks.constant(batch.rows(), !wanted)));
+    }
+
+    private Optional<Mask> compare(Expr.Compare compare, boolean wanted) {
+        Type type = compare.left().type();
+        // Whether a NULL inside a list or struct makes a comparison NULL is left to DuckDB.
+        if (!type.equals(compare.right().type()) || !type.children().isEmpty()) {
+            return Optional.empty();
+        }
+        int outcomes = Masks.outcomes(compare.comparison()) ^ (wanted ? 0 : 0b111);
+        boolean nullIsValue =
+                compare.comparison() == Comparison.DISTINCT || compare.comparison() == Comparison.NOT_DISTINCT;
+        return side(compare.left())
+                .flatMap(left -> side(compare.right()).map(right -> new Compared(outcomes, nullIsValue, left, right)));
+    }
+
+    private Optional<Side> side(Expr value) {
+        return Operands.compile(value, layout).map(operand -> {
+            if (value.reads().isEmpty()) {
+                Vector constant = Canonical.of(value.type(), operand.apply(new Batch(1, List.of())), 1);
+                return new Side(_ -> constant, 0);
+            }
+            return new Side(batch -> Canonical.of(value.type(), operand.apply(batch), batch.rows()), 1);
+        });
+    }
+
+    private Optional<Mask> in(Expr.In in, boolean wanted) {
+        Type type = in.input().type();
+        List<Batch> constants = in.candidates().stream()
+                .filter(candidate ->
+                        candidate.type().equals(type) && candidate.reads().isEmpty())
+                .flatMap(candidate -> side(candidate).stream())
+                .map(side -> new Batch(1, List.of(side.values().apply(new Batch(1, List.of())))))
+                .filter(constant -> !constant.vector(0).isNull(0))
+                .toList();
+        if (constants.size() < in.candidates().size()
+                || constants.size() <= MAX_COMPARED_CANDIDATES
+                || in.reads().isEmpty()) {
+            List<Expr> equalities = in.candidates().stream()
+                    .<Expr>map(candidate -> new Expr.Compare(Comparison.EQUAL, in.input(), candidate))
+                    .toList();
+            return combine(equalities, wanted, !wanted);
+        }
+        KeyTable table = new KeyTable(Batches.concatenate(constants));
+        return side(in.input()).map(side -> batch -> {
+            Vector values = side.values().apply(batch);
+            byte[] found = Masks.found(table.find(new Batch(batch.rows(), List.of(values))));
+            return Masks.atNulls(values, false, Masks.wanting(wanted, found));
+        });
+    }
+
+    private Optional<Mask> match(Expr.Call call, boolean wanted) {
+        List<Expr> arguments = call.arguments();
+        if (arguments.size() != 2
+                || !arguments.stream().allMatch(argument -> argument.type().equals(Type.VARCHAR))
+                || !(arguments.getLast() instanceof Expr.Literal(Type _, String text))
+                || text == null) {
+            return Optional.empty();
+        }
+        Expr input = arguments.getFirst();
+        return switch (call.function()) {
+            case "prefix", "starts_with", "^@" -> holding(input, text, true, false, wanted);
+            case "suffix", "ends_with" -> holding(input, text, false, true, wanted);
+            case "contains" -> holding(input, text, false, false, wanted);
+            case "~~" -> like(input, text, wanted);
+            case "!~~" -> like(input, text, !wanted);
+            default -> Optional.empty();
+        };
+    }
+
+    private Optional<Mask> like(Expr input, String pattern, boolean wanted) {
+        Matcher parts = PLAIN_LIKE.matcher(pattern);
+        return parts.matches()
+                ? holding(
+                        input,
+                        parts.group(2),
+                        parts.group(1).isEmpty(),
+                        parts.group(3).isEmpty(),
+                        wanted)
+                : Optional.empty();
+    }
+
+    private Optional<Mask> holding(Expr input, String text, boolean atStart, boolean atEnd, boolean wanted) {
+        byte[] part = text.getBytes(UTF_8);
+        return Operands.compile(input, layout).map(operand -> batch -> {
+            Vector.Bytes strings = Vectors.plain(operand.apply(batch), batch.rows());
+            byte[] mask = Masks.holding(strings, batch.rows(), part, atStart, atEnd);
+            return Masks.atNulls(strings, false, Masks.wanting(wanted, mask));
+        });
+    }
+
+    /** @param step 0 when the values are one constant row, else 1 */
+    private record Side(Operands.Operand values, int step) {}
+
+    private record Compared(int outcomes, boolean nullIsValue, Side left, Side right) implements Mask {
+        @Override
+        public byte[] of(Batch batch) {
+            Vector first = left.values().apply(batch);
+            Vector second = right.values().apply(batch);
+            int rows = batch.rows();
+            if (nullIsValue) {
+                return Masks.compare(outcomes, first, left.step(), second, right.step(), rows);
+            }
+            if ((left.step() == 0 && first.isNull(0)) || (right.step() == 0 && second.isNull(0))) {
+                return new byte[rows];
+            }
+            byte[] mask = left.step() > right.step() && first instanceof Longs longs
+                    ? Masks.compare(outcomes, longs, ((Longs) second).values()[0], rows)
+                    : Masks.compare(outcomes, first, left.step(), second, right.step(), rows);
+            return dropNulls(left, first, dropNulls(right, second, mask));
+        }
+
+        private static byte[] dropNulls(Side side, Vector values, byte[] mask) {
+            return side.step() == 0 ? mask : Masks.atNulls(values, false, mask);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package reckon.columns;
+
+import java.util.List;
+import java.util.Optional;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+
+/** Evaluates the predicates that need no DuckDB: those that cannot raise and whose meaning is matched exactly. */
+public final class RowFilters {
+    private RowFilters() {}
+
+    /** Empty when any part of the predicate is beyond it; its conjuncts may still compile one by one. */
+    public static Optional<RowFilter> compile(Expr predicate) {
+        List<Column> columns = List.copyOf(predicate.reads());
+        return new PredicateCompiler(columns).compile(predicate, true).map(mask -> new Compiled(columns, mask));
+    }
+
+    /** The passing rows, of which there may be none, of a batch that has the layout's columns. */
+    public static Batch apply(RowFilter filter, List<Column> layout, Batch batch) {
+        int[] selected = new int[batch.rows()];
+        int count = filter.select(Batches.pick(batch, Batches.positions(filter.columns(), layout)), selected);
+        return Batches.keep(batch, selected, count);
+    }
+
+    private record Compiled(List<Column> columns, Mask mask) implements RowFilter {
+        @Override
+        public int select(Batch batch, int[] selected) {
+            byte[] passes = mask.of(batch);
+            int count = 0;
+            for (int row = 0; row < passes.length; row++) {
+                selected[count] = row;
+                count += passes[row];
+            }
+            return count;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package reckon.columns;
+
+import java.util.Arrays;
+import reckon.columns.Vector.Bytes;
+
+/** Numbers distinct strings from zero, in the order in which it meets them. */
+public final class WordTable {
+    /** A code plus one, or zero where free. */
+    private int[] slots = new int[64];
+
+    private long[] hashes = new long[16];
+    private int[] offsets = new int[17];
+    private byte[] data = new byte[256];
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    /** The words so far. Later additions do not disturb them. */
+    public Bytes words() {
+        return new Bytes(data, offsets, null);
+    }
+
+    public int[] codesOf(Bytes strings, int count) {
+        int[] codes = new int[count];
+        for (int row = 0; row < count; row++) {
+            codes[row] = codeOf(strings, row);
+        }
+        return codes;
+    }
+
+    public int codeOf(Bytes strings, int row) {
+        byte[] source = strings.data();
+        int from = strings.offsets()[row];
+        int to = strings.offsets()[row + 1];
+        long hash = Hashes.ofBytes(source, from, to);
+        int mask = slots.length - 1;
+        for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
+            int code = slots[slot] - 1;
+            if (code < 0) {
+                return add(source, from, to - from, hash);
+            }
+            if (hashes[code] == hash && Arrays.equals(data, offsets[code], offsets[code + 1], source, from, to)) {
+                return code;
+            }
+        }
+    }
+
+    private int add(byte[] source, int from, int length, long hash) {
+        if (size == hashes.length) {
+            grow();
+        }
+        int end = Vectors.arrayLength((long) offsets[size] + length);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Vectors.arrayLength(end + end / 2L));
+        }
+        System.arraycopy(source, from, data, offsets[size], length);
+        offsets[size + 1] = end;
+        hashes[size] = hash;
+        place(size);
+        return size++;
+    }
+
+    private void grow() {
+        hashes = Arrays.copyOf(hashes, size * 2);
+        offsets = Arrays.copyOf(offsets, size * 2 + 1);
+        slots = new int[slots.length * 2];
+        for (int code = 0; code < size; code++) {
+            place(code);
+        }
+    }
+
+    private void place(int code) {
+        int mask = slots.length - 1;
+        int slot = (int) hashes[code] & mask;
+        while (slots[slot] != 0) {
+            slot = (slot + 1) & mask;
+        }
+        slots[slot] = code + 1;
+    }
+}
