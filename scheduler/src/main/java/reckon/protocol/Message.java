@@ -1,0 +1,25 @@
+package reckon.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * Everything that the scheduler and the workers send. Any message may be lost.
+ *
+ * <p>A worker and the leader talk in a session whose messages are numbered. After a gap, a silence or a change of
+ * leader they start a new one, which opens with the worker's inventory; nothing is ever sent again.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Message
+        permits Message.Knock, Message.Invite, Message.FromWorker, Message.FromLeader, Message.Relay, PeerMessage {
+    /** From a worker without a session, to every coordinator. Only the leader answers. */
+    record Knock(String from) implements Message {}
+
+    record Invite(String leader, long term, long session) implements Message {}
+
+    record FromWorker(String from, long term, long session, long sequence, Report report) implements Message {}
+
+    record FromLeader(long term, long session, long sequence, Order order) implements Message {}
+
+    /** A run's plan on its way down the {@link RelayTree} of its roster. */
+    record Relay(Order.Begin begin) implements Message {}
+}

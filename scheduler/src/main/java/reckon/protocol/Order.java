@@ -1,0 +1,59 @@
+package reckon.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** From the leader to a worker. A run is named by its id and execution together. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Order {
+    /** Answers a heartbeat, and sets the pace of the next ones. */
+    record Pulse(int heartbeatMillis) implements Order {}
+
+    /** @param work an encoded {@link Work} */
+    record Begin(RunShape shape, byte[] work) implements Order {}
+
+    /** Drop everything of the run. */
+    record End(String run) implements Order {}
+
+    /** An order that waits for its run's plan. */
+    sealed interface InRun extends Order {
+        String run();
+    }
+
+    /** A new leader needs the shape that the run began with, since blocks lie where that put them. */
+    record SendShape(String run) implements InRun {}
+
+    /** The workers that are no home for now, and should be sent nothing unasked. Replaces the last list. */
+    record Avoid(String run, List<String> addresses) implements InRun {}
+
+    /**
+     * @param priority of the attempts that have their input, the lowest starts first
+     * @param push false when it is not known who needs the output, so that it waits to be fetched
+     */
+    record Assign(String run, long attempt, int stage, int task, int priority, boolean push, List<Input> inputs)
+            implements InRun {}
+
+    /**
+     * How to get the blocks of one edge that are not in the inbox.
+     *
+     * @param patienceMillis how long after the last arrival to wait for pushes before asking the leader
+     * @param source where to look first
+     */
+    record Input(int edge, int patienceMillis, @Nullable Source source) {}
+
+    /**
+     * A worker with blocks of the given producers.
+     *
+     * @param attempts the attempt of each producer; with both empty, all that the worker has in its inbox
+     */
+    record Source(String address, int[] producers, long[] attempts) {}
+
+    /** Answers {@link Report.Missing}, in parts if some producers must run again first. */
+    record Located(String run, long attempt, int edge, List<Source> sources) implements InRun {}
+
+    record Cancel(String run, long attempt) implements InRun {}
+
+    /** No lineage needs these edges. If one does after all, their producers run again. */
+    record Release(String run, List<Integer> edges) implements InRun {}
+}

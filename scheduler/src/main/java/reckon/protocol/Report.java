@@ -1,0 +1,51 @@
+package reckon.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+
+/** From a worker to the leader. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Report {
+    /** Opens a session, and replaces all that the leader believed about the worker. */
+    record Inventory(WorkerInfo worker, List<Holding> holdings) implements Report {}
+
+    /** @param results of the worker's own attempts, and of those of which it has a durable copy */
+    record Holding(String run, long shapeId, List<Result> results, List<Active> active) {}
+
+    record Active(long attempt, int stage, int task, boolean started) {}
+
+    record Heartbeat(List<String> runs) implements Report {}
+
+    sealed interface InRun extends Report {
+        String run();
+    }
+
+    /** The relay did not bring the plan. */
+    record NeedPlan(String run) implements InRun {}
+
+    record Shape(String run, RunShape shape) implements InRun {}
+
+    /** The attempt has its input and a slot. */
+    record Started(String run, long attempt, long inputBytes) implements InRun {}
+
+    /** @param replica the worker that synced its durable blocks */
+    record Finished(String run, Result result, @Nullable String replica) implements InRun {}
+
+    record Failed(String run, long attempt, ReckonException.Kind kind, String cause) implements InRun {}
+
+    /**
+     * Asks where blocks are.
+     *
+     * @param absent a source that turned out not to have them
+     */
+    record Missing(String run, long attempt, int edge, int[] producers, Order.@Nullable Source absent)
+            implements InRun {}
+
+    /** A source that the leader named does not deliver. */
+    record Unheard(String run, long attempt, String source) implements InRun {}
+
+    /** Blocks that arrived could not be stored. */
+    record DiskFull(String run, String cause) implements InRun {}
+}

@@ -1,0 +1,2 @@
+/** What the leader and the workers say to each other, and the placement that both derive from it. */
+package reckon.protocol;

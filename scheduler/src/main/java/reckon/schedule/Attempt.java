@@ -1,0 +1,54 @@
+package reckon.schedule;
+
+import reckon.schedule.AttemptView.State;
+
+/** One try at a task on one worker. */
+final class Attempt {
+    final long id;
+    final Task task;
+    final Member member;
+    final long assignedMillis;
+    /** The task had finished before. */
+    final boolean redo;
+
+    State state = State.WAITING;
+    long startedMillis = -1;
+    long endedMillis = -1;
+    long inputBytes;
+    boolean copy;
+    /** It was queued behind full slots. */
+    boolean ahead;
+    /** It waits for a producer to run again, so it does not count against its worker's slots. */
+    boolean blocked;
+
+    String note = "";
+
+    Attempt(long id, Task task, Member member, long now) {
+        this.id = id;
+        this.task = task;
+        this.member = member;
+        this.assignedMillis = now;
+        this.redo = task.result != null;
+    }
+
+    boolean isLive() {
+        return state == State.WAITING || state == State.RUNNING;
+    }
+
+    long workedMillis(long now) {
+        return startedMillis < 0 ? 0 : Math.max(0, (endedMillis < 0 ? now : endedMillis) - startedMillis);
+    }
+
+    AttemptView view() {
+        return new AttemptView(
+                task.stage.id,
+                task.index,
+                member.info.id(),
+                assignedMillis,
+                startedMillis,
+                endedMillis,
+                state,
+                copy,
+                note);
+    }
+}

@@ -1,0 +1,32 @@
+package reckon.schedule;
+
+import java.util.List;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
+import reckon.protocol.Message;
+
+/** What a {@link Scheduler} asks of its host. None of these may block, or call the scheduler before returning. */
+public interface Effects {
+    /** On the control lane, best effort. */
+    void send(String address, Message message);
+
+    /** To be answered with {@link Scheduler#decided} for as long as this leader leads. */
+    void propose(String runId, int execution, int round, List<RoundItem> items);
+
+    /**
+     * Every task has a report, every round is agreed and the digests match. Workers keep their blocks and reports
+     * until {@link Scheduler#end}, in case another leader has to publish.
+     *
+     * @param reports one for each task, by stage and task
+     */
+    void finished(String runId, int execution, List<TaskReport> reports, RunFigures figures);
+
+    /** Its attempts are cancelled. Record the failure, then {@link Scheduler#end} it. */
+    void failed(String runId, int execution, ReckonException.Kind kind, String cause);
+
+    /** An agreed choice was lost. Record a new execution, then {@link Scheduler#start} that. */
+    void restart(String runId, int execution, String cause);
+
+    /** This leader has lost most of its workers; another may reach them. It carries on until it is deposed. */
+    void handOver(String reason);
+}

@@ -1,0 +1,179 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
+import reckon.schedule.AttemptView.State;
+
+/** Decides what a failure costs: another attempt, a worker's place in the run, or the run. */
+final class Faults {
+    private static final int MOST_FAILURES_OF_A_TASK = 5;
+    private static final int MOST_FAILURES_OF_A_WORKER = 3;
+    private static final long SHUN_MILLIS = 10_000;
+    private static final long RETRY_MILLIS = 100;
+    private static final long FOR_GOOD = Long.MAX_VALUE;
+
+    private record Retry(Task task, long atMillis) {}
+
+    private final Run run;
+    private final Lineage lineage;
+    private final Set<Member> shunned = new LinkedHashSet<>();
+    private final List<Retry> retries = new ArrayList<>();
+    private Set<String> announced = Set.of();
+    private String diskFullCause = "";
+
+    Faults(Run run, Lineage lineage) {
+        this.run = run;
+        this.lineage = lineage;
+    }
+
+    void failed(Attempt attempt, Report.Failed failure) {
+        Task task = attempt.task;
+        run.close(attempt, State.FAILED, failure.cause());
+        switch (failure.kind()) {
+            case USAGE, DATA, MEMORY -> run.fail(failure.kind(), failure.cause());
+            case DISK_FULL -> {
+                if (++task.failures >= MOST_FAILURES_OF_A_TASK) {
+                    run.fail(Kind.DISK_FULL, failure.cause());
+                }
+                diskFull(attempt.member, failure.cause());
+                lineage.consider(task);
+            }
+            case TRANSIENT -> retry(attempt, failure.cause());
+        }
+    }
+
+    private void retry(Attempt attempt, String cause) {
+        Task task = attempt.task;
+        if (++task.failures >= MOST_FAILURES_OF_A_TASK) {
+            run.fail(Kind.TRANSIENT, "Gave up on " + task + " after " + task.failures + " failures: " + cause);
+            return;
+        }
+        task.barred.add(attempt.member);
+        // The first retry is at once. Later ones wait, since what failed twice is likely to be shared, and to need
+        // time.
+        if (task.failures == 1) {
+            lineage.consider(task);
+        } else {
+            retries.add(new Retry(task, run.now + (RETRY_MILLIS << (2 * (task.failures - 2)))));
+        }
+        if (++run.share(attempt.member).failures >= MOST_FAILURES_OF_A_WORKER) {
+            shunForAWhile(attempt.member, false, "its attempts keep failing");
+        }
+    }
+
+    void diskFull(Member member, String cause) {
+        diskFullCause = "on worker " + member.info.id() + ": " + cause;
+        shun(member, FOR_GOOD, false, "its disk is full");
+    }
+
+    /**
+     * Both ends are alive, but one does not hear the other. Moving the consumer is cheap, so that comes first. A worker
+     * that is part of several such pairs is the likely cause, and sits out.
+     */
+    void unheard(Attempt attempt, String sourceAddress) {
+        Member source = run.members.alive(sourceAddress);
+        if (source == null || run.share(source).unreachable) {
+            return;
+        }
+        Task task = attempt.task;
+        Member consumer = attempt.member;
+        run.share(source).accusers.add(consumer.info.machine());
+        run.share(consumer).accused.add(source.info.machine());
+        String note = "worker " + consumer.info.id() + " cannot hear worker " + source.info.id();
+        run.cancel(attempt, State.LOST, note);
+        task.barred.add(consumer);
+        if (run.share(consumer).accused.size() > 1) {
+            shunForAWhile(consumer, false, note);
+        } else if (++task.complaints > 1 || run.share(source).accusers.size() > 1) {
+            task.complaints = 0;
+            task.barred.clear();
+            shunForAWhile(source, true, note);
+        }
+        lineage.consider(task);
+    }
+
+    private void shunForAWhile(Member member, boolean unreachable, String why) {
+        if (run.members.all().stream().anyMatch(other -> !other.equals(member) && run.isUsable(other))) {
+            shun(member, run.now + SHUN_MILLIS, unreachable, why);
+        }
+    }
+
+    private void shun(Member member, long untilMillis, boolean unreachable, String why) {
+        Run.Share share = run.share(member);
+        share.shunnedUntilMillis = Math.max(share.shunnedUntilMillis, untilMillis);
+        share.unreachable |= unreachable;
+        shunned.add(member);
+        List<Attempt> given = share.live.stream()
+                .filter(attempt -> unreachable || attempt.state == State.WAITING)
+                .toList();
+        given.forEach(attempt -> run.cancel(attempt, State.LOST, why));
+        withdraw(member, given, unreachable);
+    }
+
+    void lost(Member member, String cause) {
+        List<Attempt> given = List.copyOf(run.share(member).live);
+        given.forEach(attempt -> run.close(attempt, State.LOST, cause));
+        withdraw(member, given, true);
+    }
+
+    private void withdraw(Member member, List<Attempt> given, boolean withOutput) {
+        run.avoided.add(member.address);
+        if (withOutput) {
+            lineage.dropHolder(member, List.copyOf(run.share(member).held));
+        }
+        lineage.displace(member);
+        given.forEach(attempt -> lineage.consider(attempt.task));
+    }
+
+    void returned(Member member) {
+        if (!shunned.contains(member)) {
+            run.avoided.remove(member.address);
+        }
+        run.members.send(member, new Order.Avoid(run.name, List.copyOf(announced)));
+    }
+
+    void tick() {
+        List<Retry> due =
+                retries.stream().filter(retry -> retry.atMillis() <= run.now).toList();
+        retries.removeAll(due);
+        due.forEach(retry -> lineage.consider(retry.task()));
+        for (Member member : List.copyOf(shunned)) {
+            if (run.share(member).shunnedUntilMillis <= run.now) {
+                pardon(member);
+            }
+        }
+        long full = shunned.stream()
+                .filter(member -> member.alive && run.share(member).shunnedUntilMillis == FOR_GOOD)
+                .count();
+        if (full > 0 && full == run.members.aliveCount()) {
+            run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
+        }
+        // Once a tick, so that all the workers of a machine make one announcement.
+        if (!announced.equals(run.avoided)) {
+            announced = new TreeSet<>(run.avoided);
+            run.members.broadcast(new Order.Avoid(run.name, List.copyOf(announced)));
+        }
+    }
+
+    private void pardon(Member member) {
+        Run.Share share = run.share(member);
+        shunned.remove(member);
+        share.unreachable = false;
+        share.failures = 0;
+        share.accusers.clear();
+        share.accused.clear();
+        // Its inventory brings back its place and its output.
+        run.members.invite(member.address, run.now);
+    }
+
+    /** Empty unless a disk was full. */
+    String diskFullCause() {
+        return diskFullCause;
+    }
+}

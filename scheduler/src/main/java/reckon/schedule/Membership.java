@@ -1,0 +1,253 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
+import reckon.protocol.RunShape.Peer;
+
+/**
+ * The workers, their sessions, and who is alive. A silent worker is lost after well under a second. That is cheap when
+ * it is wrong, because a worker that speaks again brings back its attempts and its output.
+ */
+final class Membership {
+    private static final int LEAST_HEARTBEAT_MILLIS = 100;
+    private static final int HEARTBEATS_A_SECOND = 10_000;
+    private static final int SILENCE_MILLIS = 650;
+    private static final int REINVITE_MILLIS = 200;
+    private static final long FORGET_MILLIS = 24 * 3_600_000L;
+
+    interface Listener {
+        void attached(Member member, Report.Inventory inventory);
+
+        void reported(Member member, Report report);
+
+        void lost(Member member, String cause);
+    }
+
+    private final String self;
+    private final long term;
+    private final Effects effects;
+    private final Listener listener;
+    private final Map<String, Member> members = new LinkedHashMap<>();
+    private final Map<String, List<Member>> machines = new HashMap<>();
+    private final Map<String, Member> byId = new HashMap<>();
+    private final SequencedSet<Member> idle = new LinkedHashSet<>();
+    private long lastSession;
+    private long lastAttempt;
+    private long lastJoinMillis;
+    private int aliveCount;
+    private int slots;
+
+    Membership(String self, long term, Effects effects, Listener listener) {
+        this.self = self;
+        this.term = term;
+        this.effects = effects;
+        this.listener = listener;
+    }
+
+    void knocked(String address, long now) {
+        Member member = members.computeIfAbsent(address, Member::new);
+        member.heardMillis = member.alive ? member.heardMillis : now;
+        if (member.inSession || member.session == 0) {
+            invite(member, now);
+        } else {
+            // The same session again: a new one each time would never let a slow worker answer.
+            effects.send(address, new Message.Invite(self, term, member.session));
+        }
+    }
+
+    /** Asks a worker for its inventory, even one that has not found this leader yet. */
+    void invite(String address, long now) {
+        invite(members.computeIfAbsent(address, Member::new), now);
+    }
+
+    private void invite(Member member, long now) {
+        member.session = ++lastSession;
+        member.inSession = false;
+        member.invitedMillis = now;
+        member.sent = 0;
+        member.received = 0;
+        idle.remove(member);
+        effects.send(member.address, new Message.Invite(self, term, member.session));
+    }
+
+    void receive(Message.FromWorker message, long now) {
+        Member member = members.get(message.from());
+        if (member == null || message.term() != term) {
+            return;
+        }
+        if (message.session() != member.session) {
+            if (!member.inSession && now - member.invitedMillis >= REINVITE_MILLIS) {
+                member.invitedMillis = now;
+                knocked(member.address, now);
+            }
+            return;
+        }
+        if (message.sequence() != member.received++) {
+            invite(member, now);
+            return;
+        }
+        member.heardMillis = now;
+        member.doubted = false;
+        if (message.report() instanceof Report.Inventory inventory) {
+            attach(member, inventory, now);
+        } else {
+            listener.reported(member, message.report());
+        }
+        noteLoad(member, now);
+    }
+
+    private void attach(Member member, Report.Inventory inventory, long now) {
+        if (member.alive) {
+            leave(member);
+        } else {
+            lastJoinMillis = now;
+        }
+        member.info = inventory.worker();
+        member.runs = inventory.holdings().stream().map(Report.Holding::run).toList();
+        member.alive = true;
+        member.inSession = true;
+        aliveCount++;
+        slots += member.info.slots();
+        machines.computeIfAbsent(member.info.machine(), _ -> new ArrayList<>()).add(member);
+        byId.put(member.info.id(), member);
+        send(member, new Order.Pulse(heartbeatMillis()));
+        listener.attached(member, inventory);
+    }
+
+    private void leave(Member member) {
+        member.alive = false;
+        aliveCount--;
+        slots -= member.info.slots();
+        onMachine(member.info.machine()).remove(member);
+    }
+
+    void lose(Member member, String cause, long now) {
+        if (!member.alive) {
+            return;
+        }
+        leave(member);
+        invite(member, now);
+        for (Member sibling : onMachine(member.info.machine())) {
+            sibling.doubted = true;
+            idle.remove(sibling);
+        }
+        listener.lost(member, cause);
+    }
+
+    /** @param stalledMillis for how long the leader itself was not listening */
+    void tick(long now, long stalledMillis) {
+        long limit = SILENCE_MILLIS + 2L * heartbeatMillis();
+        for (Member member : members.values()) {
+            member.heardMillis = Math.min(now, member.heardMillis + stalledMillis);
+            if (member.alive && now - member.heardMillis > limit) {
+                lose(member, "worker " + member.info.id() + " went silent", now);
+            }
+        }
+    }
+
+    /** Forgets workers that have been gone for a day. */
+    void prune(long now) {
+        members.values().removeIf(member -> !member.alive && now - member.heardMillis > FORGET_MILLIS);
+        byId.values().removeIf(member -> !members.containsKey(member.address));
+    }
+
+    int heartbeatMillis() {
+        return Math.max(LEAST_HEARTBEAT_MILLIS, aliveCount * 1000 / HEARTBEATS_A_SECOND);
+    }
+
+    void send(Member member, Order order) {
+        if (member.inSession) {
+            effects.send(member.address, new Message.FromLeader(term, member.session, member.sent++, order));
+        }
+    }
+
+    void broadcast(Order order) {
+        members.values().forEach(member -> send(member, order));
+    }
+
+    void addLoad(Member member, int attempts, long now) {
+        member.load += attempts;
+        noteLoad(member, now);
+    }
+
+    private void noteLoad(Member member, long now) {
+        if (!member.takesOrders() || !member.hasFreeSlot()) {
+            idle.remove(member);
+        } else if (idle.add(member)) {
+            member.idleSinceMillis = now;
+        }
+    }
+
+    /** Unique among all leaders. */
+    long nextAttemptId() {
+        return (term << 36) | ++lastAttempt;
+    }
+
+    /** The live workers, with those of one machine as far apart as they can be. */
+    List<Peer> roster() {
+        List<Peer> roster = new ArrayList<>();
+        List<String> names = machines.keySet().stream().sorted().toList();
+        for (int index = 0; roster.size() < aliveCount; index++) {
+            for (String machine : names) {
+                if (index < onMachine(machine).size()) {
+                    roster.add(new Peer(onMachine(machine).get(index).address, machine));
+                }
+            }
+        }
+        return List.copyOf(roster);
+    }
+
+    /** The latest worker of each id. */
+    List<WorkerView> views() {
+        return members.values().stream()
+                .filter(member -> member.alive || member.equals(byId.get(member.info.id())))
+                .map(member -> new WorkerView(member.info, member.alive, member.load))
+                .toList();
+    }
+
+    /** The live workers of a machine. */
+    List<Member> onMachine(String machine) {
+        return machines.getOrDefault(machine, List.of());
+    }
+
+    @Nullable
+    Member alive(String address) {
+        Member member = members.get(address);
+        return member != null && member.alive ? member : null;
+    }
+
+    Collection<Member> all() {
+        return members.values();
+    }
+
+    /** Those that take orders and have a free slot, the longest idle first. */
+    SequencedSet<Member> idle() {
+        return idle;
+    }
+
+    int aliveCount() {
+        return aliveCount;
+    }
+
+    int slots() {
+        return slots;
+    }
+
+    long term() {
+        return term;
+    }
+
+    long lastJoinMillis() {
+        return lastJoinMillis;
+    }
+}

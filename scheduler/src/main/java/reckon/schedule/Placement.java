@@ -1,0 +1,259 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Order;
+import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.RunShape.Spread;
+
+/** Decides which worker runs which task, and tells it how to get the input. */
+final class Placement {
+    private static final int MOST_ATTEMPTS = 24;
+    private static final int PUSH_PATIENCE_MILLIS = 100;
+    /** A relayed broadcast passes several workers, each of which sends it several times. */
+    private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
+
+    private static final long MACHINE_WAIT_MILLIS = 15_000;
+
+    private final Run run;
+    private final Backlog backlog = new Backlog();
+    /** Queued since the last {@link #offer}. */
+    private final List<Task> fresh = new ArrayList<>();
+    /** Tasks that no worker can run, and since when. */
+    private final Map<Task, Long> parked = new LinkedHashMap<>();
+
+    Placement(Run run) {
+        this.run = run;
+    }
+
+    void queue(Task task) {
+        Member member = preferred(task);
+        if (member == null && !task.barred.isEmpty()) {
+            task.barred.clear();
+            member = preferred(task);
+        }
+        if (member == null) {
+            parked.putIfAbsent(task, run.now);
+            return;
+        }
+        parked.remove(task);
+        task.inputBytes = bytesOver(task, Spread.PARTITIONED) + bytesOver(task, Spread.FORWARD);
+        backlog.add(task, member);
+        fresh.add(task);
+    }
+
+    void unqueue(Task task) {
+        backlog.remove(task);
+        parked.remove(task);
+    }
+
+    List<Task> unqueueAll(Member member) {
+        return backlog.removeAll(member);
+    }
+
+    private @Nullable Member preferred(Task task) {
+        if (task.machines != null) {
+            return leastBusy(task, task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream()));
+        }
+        if (bytesOver(task, Spread.FORWARD) >= bytesOver(task, Spread.PARTITIONED)) {
+            for (int edge : task.stage.shape.inputs()) {
+                if (run.edge(edge).spread() == Spread.FORWARD) {
+                    for (Task.Holder holder : run.producerOf(edge).tasks.get(task.index).holders) {
+                        if (suits(task, holder.member())) {
+                            return holder.member();
+                        }
+                    }
+                }
+            }
+        }
+        Member home = run.members.alive(run.homes.current(task.stage.id, task.index));
+        return home != null && suits(task, home) ? home : leastBusy(task, run.members.all().stream());
+    }
+
+    private @Nullable Member leastBusy(Task task, Stream<Member> members) {
+        return members.filter(member -> suits(task, member))
+                .min(Comparator.comparingDouble(
+                        member -> (member.load + backlog.sizeAt(member) + 1.0) / member.info.slots()))
+                .orElse(null);
+    }
+
+    boolean suits(Task task, Member member) {
+        return run.isUsable(member) && task.canRunOn(member);
+    }
+
+    private long bytesOver(Task task, Spread spread) {
+        long bytes = 0;
+        for (int edge : task.stage.shape.inputs()) {
+            bytes += run.edge(edge).spread() == spread ? run.edgeBytes[edge] : 0;
+        }
+        return bytes / task.stage.tasks.size();
+    }
+
+    /** Offers newly queued tasks to the workers that suit them best, and then what is left to idle ones. */
+    void offer() {
+        List<Task> offered = List.copyOf(fresh);
+        fresh.clear();
+        for (Task task : offered) {
+            Member member = task.queuedAt;
+            if (member != null && member.hasFreeSlot() && isOpenTo(member)) {
+                assignIfAllowed(backlog.firstOwn(member), member);
+            }
+        }
+        for (Task task : offered) {
+            if (task.queuedAt != null && task.inputBytes < Backlog.LIGHT_BYTES) {
+                Member thief = idleFor(task);
+                if (thief != null) {
+                    giveOne(thief);
+                }
+            }
+        }
+    }
+
+    /** An idle worker that can run the task, is not known to be slow, and is not running it already. */
+    @Nullable
+    Member idleFor(Task task) {
+        Stream<Member> candidates = task.machines == null
+                ? run.members.idle().stream()
+                : task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream());
+        return candidates
+                .filter(member -> member.takesOrders() && member.hasFreeSlot() && !member.isSlow())
+                .filter(member -> suits(task, member))
+                .filter(member -> task.live.stream().noneMatch(attempt -> attempt.member.equals(member)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Gives a worker one task, if it has room and there is one for it. */
+    boolean giveOne(Member member) {
+        if (backlog.size() == 0 || !isOpenTo(member)) {
+            return false;
+        }
+        if (member.hasFreeSlot()) {
+            return assignIfAllowed(
+                    member.isSlow() ? backlog.firstOwn(member) : backlog.best(member, run.now - member.idleSinceMillis),
+                    member);
+        }
+        // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
+        boolean hasPlenty = backlog.sizeAt(member) > member.info.slots();
+        return member.load == member.info.slots() && hasPlenty && assignIfAllowed(backlog.firstOwn(member), member);
+    }
+
+    private boolean isOpenTo(Member member) {
+        return !run.over && member.takesOrders() && run.isUsable(member);
+    }
+
+    private boolean assignIfAllowed(@Nullable Task task, Member member) {
+        if (task == null || wouldHoard(task, member)) {
+            return false;
+        }
+        backlog.remove(task);
+        assign(task, member);
+        return true;
+    }
+
+    /** Blocked attempts hold no slot, so one worker could collect a whole stage of them, and then run it alone. */
+    private boolean wouldHoard(Task task, Member member) {
+        int blocked = 0;
+        int earliestStage = Integer.MAX_VALUE;
+        for (Attempt attempt : run.share(member).live) {
+            if (attempt.blocked) {
+                blocked++;
+                earliestStage = Math.min(earliestStage, attempt.task.stage.id);
+            }
+        }
+        return blocked >= member.info.slots() && task.stage.id >= earliestStage;
+    }
+
+    void assign(Task task, Member member) {
+        if (++task.attempts > MOST_ATTEMPTS) {
+            run.fail(Kind.TRANSIENT, "Gave up on " + task + " after " + MOST_ATTEMPTS + " attempts: " + lastNote(task));
+            return;
+        }
+        var attempt = new Attempt(run.members.nextAttemptId(), task, member, run.now);
+        attempt.ahead = !member.hasFreeSlot();
+        attempt.copy = !task.live.isEmpty();
+        run.open(attempt);
+        List<Order.Input> inputs = task.stage.shape.inputs().stream()
+                .map(edge -> inputOf(edge, task, member))
+                .toList();
+        run.members.send(
+                member,
+                new Order.Assign(
+                        run.name,
+                        attempt.id,
+                        task.stage.id,
+                        task.index,
+                        Backlog.priority(task),
+                        !attempt.redo,
+                        inputs));
+    }
+
+    private String lastNote(Task task) {
+        return run.attempts.values().stream()
+                .filter(attempt -> attempt.task.equals(task) && !attempt.note.isEmpty())
+                .map(attempt -> attempt.note)
+                .reduce("its output was lost each time", (_, later) -> later);
+    }
+
+    private Order.Input inputOf(int edgeId, Task task, Member member) {
+        EdgeShape edge = run.edge(edgeId);
+        if (edge.spread() == Spread.FORWARD) {
+            Task producer = run.producerOf(edgeId).tasks.get(task.index);
+            List<Order.Source> sources = Lineage.sources(List.of(producer), member);
+            return new Order.Input(edgeId, 0, sources.isEmpty() ? null : sources.getFirst());
+        }
+        String home = run.homes.first(task.stage.id, task.index);
+        boolean isHome = home.equals(member.address);
+        if (edge.choice() || (task.result != null && !edge.forgets())) {
+            return new Order.Input(edgeId, 0, null);
+        }
+        if (run.shape.reachesEveryone(edge)) {
+            long relayMillis = run.shape.roster().size() > 8 ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND : 0;
+            return new Order.Input(edgeId, PUSH_PATIENCE_MILLIS + (int) Math.min(relayMillis, 10_000), null);
+        }
+        if (isHome) {
+            return new Order.Input(edgeId, PUSH_PATIENCE_MILLIS, null);
+        }
+        // One request to the home saves one to every producer, and a streamed block is nowhere else.
+        boolean asksHome = run.members.alive(home) != null && (edge.forgets() || !run.avoided.contains(home));
+        return new Order.Input(edgeId, 0, asksHome ? new Order.Source(home, new int[0], new long[0]) : null);
+    }
+
+    void retryParked() {
+        for (Map.Entry<Task, Long> entry : new LinkedHashMap<>(parked).entrySet()) {
+            Task task = entry.getKey();
+            queue(task);
+            if (task.queuedAt == null && task.machines != null && run.now - entry.getValue() > MACHINE_WAIT_MILLIS) {
+                if (task.machines.stream().noneMatch(this::isMachineAlive)) {
+                    run.fail(Kind.TRANSIENT, whyParked(task));
+                }
+            }
+        }
+    }
+
+    @Nullable
+    Task firstParked() {
+        return parked.isEmpty() ? null : parked.keySet().iterator().next();
+    }
+
+    String whyParked(Task task) {
+        if (task.machines == null || task.machines.stream().anyMatch(this::isMachineAlive)) {
+            return "No worker that is in working order can run " + task;
+        }
+        return new InputFiles(run.request.plan(), task.stage.stage).whyUnreadable(task.index, this::isMachineAlive);
+    }
+
+    private boolean isMachineAlive(String machine) {
+        return !run.members.onMachine(machine).isEmpty();
+    }
+
+    boolean hasBacklog() {
+        return backlog.size() > 0;
+    }
+}

@@ -1,0 +1,88 @@
+package reckon.schedule;
+
+import java.util.List;
+import reckon.plan.Edge;
+import reckon.plan.ReckonException.Kind;
+import reckon.plan.TaskReport;
+import reckon.protocol.Order;
+import reckon.protocol.RunShape.Spread;
+
+/** What follows when a stage completes or is agreed: opens stages, proposes rounds, frees edges, finishes the run. */
+final class Progress {
+    /** Smaller edges stay to the end: telling every worker would cost more than their memory. */
+    private static final long LEAST_RELEASED_BYTES_A_WORKER = 256 << 10;
+
+    private final Run run;
+    private final Lineage lineage;
+    private final Rounds rounds;
+    private final boolean[] released;
+
+    Progress(Run run, Lineage lineage) {
+        this.run = run;
+        this.lineage = lineage;
+        this.rounds = new Rounds(run, lineage);
+        this.released = new boolean[run.shape.edges().size()];
+    }
+
+    void decided(List<String> accepted, List<String> rejected) {
+        rounds.decided(accepted, rejected);
+        advance();
+    }
+
+    void advance() {
+        if (run.over) {
+            return;
+        }
+        rounds.proposeReady();
+        for (StageState stage : run.stages) {
+            if (!stage.open && stage.shape.inputs().stream().allMatch(this::isReadable)) {
+                stage.open = true;
+                stage.tasks.forEach(lineage::consider);
+            }
+        }
+        if (run.stages.stream().allMatch(StageState::isReadable)) {
+            finish();
+        } else {
+            release();
+        }
+    }
+
+    private boolean isReadable(int edge) {
+        StageState producers = run.producerOf(edge);
+        return producers.isReadable() || (run.edge(edge).spread() == Spread.FORWARD && producers.items == 0);
+    }
+
+    private void finish() {
+        Digests.mismatch(run).ifPresent(cause -> run.fail(Kind.DATA, cause));
+        if (run.stop()) {
+            List<TaskReport> reports = run.stages.stream()
+                    .flatMap(stage -> stage.tasks.stream())
+                    .map(task -> Digests.resultOf(task).report())
+                    .toList();
+            run.effects.finished(run.request.runId(), run.request.execution(), reports, RunSummary.figures(run));
+        }
+    }
+
+    /** An edge is needed while a consumer is unfinished, or may have to make a needed edge again. */
+    private void release() {
+        boolean[] mayRun = new boolean[run.stages.size()];
+        for (StageState stage : run.stages.reversed()) {
+            mayRun[stage.id] = stage.wanted > 0 || (stage.choice && !stage.isReadable());
+            for (int edge : stage.shape.outputs()) {
+                boolean needed = run.edge(edge).consumers().stream().anyMatch(consumer -> mayRun[consumer]);
+                mayRun[stage.id] |= needed && run.edge(edge).mode() != Edge.Mode.DURABLE;
+                if (!needed && !released[edge] && isWorthReleasing(edge)) {
+                    released[edge] = true;
+                    run.members.broadcast(new Order.Release(run.name, List.of(edge)));
+                }
+            }
+        }
+    }
+
+    private boolean isWorthReleasing(int edge) {
+        long copies = run.shape.reachesEveryone(run.edge(edge)) ? run.members.aliveCount() : 1;
+        return !run.edge(edge).choice()
+                && run.producerOf(edge).isComplete()
+                && run.edgeBytes[edge] * copies >= LEAST_RELEASED_BYTES_A_WORKER * run.members.aliveCount();
+    }
+}

@@ -1,0 +1,116 @@
+package reckon.schedule;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import reckon.protocol.Report;
+import reckon.protocol.Result;
+import reckon.schedule.AttemptView.State;
+
+/** Takes in finished work, whether it is reported as it happens or found in an inventory. */
+final class Results {
+    private final Run run;
+    private final Lineage lineage;
+    private final Placement placement;
+
+    Results(Run run, Lineage lineage, Placement placement) {
+        this.run = run;
+        this.lineage = lineage;
+        this.placement = placement;
+    }
+
+    /** @param fresh whether it finished just now, so that its worker has whatever was not delivered */
+    void accept(Member member, Result result, @Nullable Member replica, boolean fresh) {
+        Task task = run.task(result.stage(), result.task());
+        Long chosen = task.stage.chosenAttempt(task.index);
+        boolean isFirst = task.result == null && (chosen == null || chosen == result.attempt());
+        record(member, task, result, isFirst);
+        if (isFirst) {
+            task.result = result;
+            task.stage.finished++;
+            result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
+        }
+        boolean holds = task.result != null && lineage.addHolder(task, member, result);
+        if (task.result != null && replica != null) {
+            holds |= lineage.addHolder(task, replica, result);
+        }
+        boolean isEnough = result.whole() || fresh || !task.waiters.isEmpty();
+        if (isFirst || (task.wanted && holds && isEnough)) {
+            lineage.satisfy(task);
+        } else {
+            lineage.consider(task);
+        }
+    }
+
+    private void record(Member member, Task task, Result result, boolean isFirst) {
+        Attempt attempt = run.attempts.get(result.attempt());
+        if (attempt == null) {
+            attempt = new Attempt(result.attempt(), task, member, run.now - result.millis());
+            attempt.state = State.LOST;
+            run.attempts.put(attempt.id, attempt);
+        } else if (!isFirst && (attempt.state == State.FINISHED || attempt.state == State.REDONE)) {
+            return;
+        }
+        State state = isFirst ? State.FINISHED : attempt.redo && task.wanted ? State.REDONE : State.OVERTAKEN;
+        if (attempt.isLive()) {
+            run.close(attempt, state, "");
+        }
+        attempt.state = state;
+        attempt.endedMillis = run.now;
+        attempt.startedMillis = run.now - result.millis();
+        run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();
+    }
+
+    /** Makes the leader's picture of a worker match its inventory. */
+    void reconcile(Member member, List<Result> results, List<Report.Active> active) {
+        Run.Share share = run.share(member);
+        Set<Task> listed = new HashSet<>();
+        Set<Long> attempts = new HashSet<>();
+        for (Result result : results) {
+            listed.add(run.task(result.stage(), result.task()));
+            accept(member, result, null, false);
+        }
+        for (Report.Active attempt : active) {
+            attempts.add(attempt.attempt());
+            adopt(member, attempt);
+        }
+        lineage.dropHolder(
+                member,
+                share.held.stream().filter(task -> !listed.contains(task)).toList());
+        for (Attempt attempt : List.copyOf(share.live)) {
+            if (!attempts.contains(attempt.id)) {
+                run.close(attempt, State.LOST, "its worker does not have it");
+                lineage.consider(attempt.task);
+            }
+        }
+    }
+
+    private void adopt(Member member, Report.Active active) {
+        Task task = run.task(active.stage(), active.task());
+        Attempt attempt = run.attempts.get(active.attempt());
+        if (attempt == null) {
+            attempt = new Attempt(active.attempt(), task, member, run.now);
+            run.open(attempt);
+        } else if (!attempt.isLive()) {
+            run.open(attempt);
+        }
+        if (active.started()) {
+            start(attempt);
+        }
+        // One that has not started is placed afresh, unless it is all there is: nothing is lost by that.
+        boolean isSpare = !active.started() && (task.live.size() > 1 || !run.isUsable(member) || !task.stage.open);
+        if (!task.wanted || isSpare || task.stage.chosenAttempt(task.index) != null) {
+            run.cancel(attempt, State.OVERTAKEN, "not needed any more");
+            lineage.consider(task);
+        } else {
+            placement.unqueue(task);
+        }
+    }
+
+    void start(Attempt attempt) {
+        run.setBlocked(attempt, false);
+        attempt.state = State.RUNNING;
+        attempt.startedMillis = attempt.startedMillis < 0 ? run.now : attempt.startedMillis;
+    }
+}

@@ -1,0 +1,157 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import reckon.plan.ReckonException;
+import reckon.plan.Stage;
+import reckon.protocol.Homes;
+import reckon.protocol.Order;
+import reckon.protocol.RunShape;
+import reckon.protocol.RunShape.EdgeShape;
+import reckon.schedule.AttemptView.State;
+
+/** The state of one execution of a run, which {@link RunDriver} and its parts share. It is linear in the tasks. */
+final class Run {
+    /** What one worker does and has. */
+    static final class Share {
+        final Set<Attempt> live = new LinkedHashSet<>();
+        /** The tasks of which it is, or was, a holder. */
+        final Set<Task> held = new LinkedHashSet<>();
+
+        final Set<String> accusers = new TreeSet<>();
+        final Set<String> accused = new TreeSet<>();
+        /** It is given no work until then. */
+        long shunnedUntilMillis = -1;
+        /** While it is shunned, its output is not used either. */
+        boolean unreachable;
+
+        int failures;
+    }
+
+    final RunRequest request;
+    final String name;
+    final RunShape shape;
+    final Membership members;
+    final Effects effects;
+    final List<StageState> stages = new ArrayList<>();
+    final SortedSet<String> avoided = new TreeSet<>();
+    final Homes homes;
+    /** The bytes of the accepted attempts' blocks, by edge. */
+    final long[] edgeBytes;
+
+    final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+    final Set<Attempt> live = new LinkedHashSet<>();
+    private final Map<Member, Share> shares = new LinkedHashMap<>();
+
+    long now;
+    long shuffledBytes;
+    int rounds;
+    /** It has finished, failed or asked for a restart, and only waits to be ended. */
+    boolean over;
+
+    Run(RunRequest request, RunShape shape, Membership members, Effects effects, long now) {
+        this.request = request;
+        this.name = request.name();
+        this.shape = shape;
+        this.members = members;
+        this.effects = effects;
+        this.now = now;
+        this.homes = new Homes(shape, avoided);
+        this.edgeBytes = new long[shape.edges().size()];
+        for (Stage stage : request.plan().stages()) {
+            var state = new StageState(stage, shape.stages().get(stage.id()));
+            var files = new InputFiles(request.plan(), stage);
+            for (int task = 0; task < stage.tasks(); task++) {
+                state.tasks.add(new Task(state, task, files.machines(task)));
+            }
+            stages.add(state);
+        }
+        List<StageState> bySize = stages.stream()
+                .sorted(Comparator.comparingDouble(StageState::estimatedSeconds))
+                .toList();
+        for (int rank = 0; rank < bySize.size(); rank++) {
+            bySize.get(rank).rank = rank;
+        }
+    }
+
+    EdgeShape edge(int id) {
+        return shape.edges().get(id);
+    }
+
+    StageState producerOf(int edge) {
+        return stages.get(edge(edge).producer());
+    }
+
+    Task task(int stage, int index) {
+        return stages.get(stage).tasks.get(index);
+    }
+
+    Share share(Member member) {
+        return shares.computeIfAbsent(member, _ -> new Share());
+    }
+
+    boolean isUsable(Member member) {
+        return member.alive && !avoided.contains(member.address);
+    }
+
+    void setWanted(Task task, boolean wanted) {
+        task.stage.wanted += Boolean.compare(wanted, task.wanted);
+        task.wanted = wanted;
+    }
+
+    /** Makes a new attempt live, or one that was given up for lost. */
+    void open(Attempt attempt) {
+        attempts.put(attempt.id, attempt);
+        attempt.state = attempt.startedMillis < 0 ? State.WAITING : State.RUNNING;
+        attempt.endedMillis = -1;
+        attempt.note = "";
+        live.add(attempt);
+        attempt.task.live.add(attempt);
+        share(attempt.member).live.add(attempt);
+        members.addLoad(attempt.member, 1, now);
+    }
+
+    void close(Attempt attempt, State state, String note) {
+        setBlocked(attempt, false);
+        attempt.state = state;
+        attempt.note = note;
+        attempt.endedMillis = now;
+        live.remove(attempt);
+        attempt.task.live.remove(attempt);
+        share(attempt.member).live.remove(attempt);
+        members.addLoad(attempt.member, -1, now);
+    }
+
+    void cancel(Attempt attempt, State state, String note) {
+        close(attempt, state, note);
+        members.send(attempt.member, new Order.Cancel(name, attempt.id));
+    }
+
+    void setBlocked(Attempt attempt, boolean blocked) {
+        if (attempt.blocked != blocked) {
+            attempt.blocked = blocked;
+            members.addLoad(attempt.member, blocked ? -1 : 1, now);
+        }
+    }
+
+    /** Cancels all attempts. Returns false if the run was over already. */
+    boolean stop() {
+        boolean wasGoing = !over;
+        over = true;
+        List.copyOf(live).forEach(attempt -> cancel(attempt, State.OVERTAKEN, "the run is over"));
+        return wasGoing;
+    }
+
+    void fail(ReckonException.Kind kind, String cause) {
+        if (stop()) {
+            effects.failed(request.runId(), request.execution(), kind, cause);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package reckon.schedule;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.RelayTree;
+import reckon.protocol.Report;
+import reckon.protocol.RunShape;
+import reckon.protocol.Work;
+
+/** Hands each event of a run to the part that deals with it. */
+final class RunDriver {
+    /** How long a new leader waits for the workers of the roster before it takes their work for lost. */
+    private static final long TAKE_OVER_MILLIS = 700;
+
+    private static final long RELAY_MILLIS = 5_000;
+    private static final long STANDSTILL_MILLIS = 60_000;
+
+    final Run run;
+    private final Placement placement;
+    private final Lineage lineage;
+    private final Results results;
+    private final Faults faults;
+    private final Stragglers stragglers;
+    private final Progress progress;
+    private final Order.Begin begin;
+    private final long begunMillis;
+    /** The workers of the roster whose inventory a new leader still lacks. */
+    private final Set<String> awaited = new TreeSet<>();
+
+    private boolean takingOver;
+    private long movedMillis;
+
+    RunDriver(Run run) {
+        this.run = run;
+        placement = new Placement(run);
+        lineage = new Lineage(run, placement);
+        results = new Results(run, lineage, placement);
+        faults = new Faults(run, lineage);
+        stragglers = new Stragglers(run, placement);
+        progress = new Progress(run, lineage);
+        RunRequest request = run.request;
+        begin = new Order.Begin(run.shape, new Work(request.plan(), request.settings(), request.execution()).encode());
+        begunMillis = run.now;
+        movedMillis = run.now;
+    }
+
+    void beginAfresh() {
+        relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
+        progress.advance();
+    }
+
+    void takeOver() {
+        takingOver = true;
+        run.shape.roster().forEach(peer -> awaited.add(peer.address()));
+        Set<String> invited = new TreeSet<>(awaited);
+        run.members.all().stream().filter(member -> member.alive).forEach(member -> invited.add(member.address));
+        invited.forEach(address -> run.members.invite(address, run.now));
+    }
+
+    private void finishTakingOver() {
+        takingOver = false;
+        run.avoided.addAll(awaited);
+        progress.advance();
+    }
+
+    private void relay(List<String> addresses) {
+        addresses.forEach(address -> run.effects.send(address, new Message.Relay(begin)));
+    }
+
+    void attached(Member member, Report.@Nullable Holding holding) {
+        if (holding == null || holding.shapeId() != run.shape.id()) {
+            run.members.send(member, begin);
+        }
+        faults.returned(member);
+        results.reconcile(
+                member,
+                holding == null ? List.of() : holding.results(),
+                holding == null ? List.of() : holding.active());
+        awaited.remove(member.address);
+        if (!takingOver) {
+            progress.advance();
+        } else if (awaited.isEmpty()) {
+            finishTakingOver();
+        }
+    }
+
+    void lost(Member member, String cause) {
+        faults.lost(member, cause);
+        if (run.now - begunMillis < RELAY_MILLIS) {
+            List<RunShape.Peer> roster = run.shape.roster();
+            IntStream.range(0, roster.size())
+                    .filter(place -> roster.get(place).address().equals(member.address))
+                    .forEach(place -> relay(new RelayTree(roster, 0).below(place, run.avoided)));
+        }
+    }
+
+    void reported(Member member, Report.InRun report) {
+        switch (report) {
+            case Report.NeedPlan _ -> run.members.send(member, begin);
+            case Report.Shape _ -> {}
+            case Report.Finished finished -> finished(member, finished);
+            case Report.DiskFull full -> faults.diskFull(member, full.cause());
+            case Report.Started started ->
+                ifLive(started.attempt(), attempt -> {
+                    attempt.inputBytes = started.inputBytes();
+                    results.start(attempt);
+                });
+            case Report.Failed failed -> ifLive(failed.attempt(), attempt -> faults.failed(attempt, failed));
+            case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
+            case Report.Unheard unheard ->
+                ifLive(unheard.attempt(), attempt -> faults.unheard(attempt, unheard.source()));
+        }
+    }
+
+    private void ifLive(long id, Consumer<Attempt> action) {
+        Attempt attempt = run.attempts.get(id);
+        if (attempt != null && attempt.isLive()) {
+            action.accept(attempt);
+        }
+    }
+
+    private void finished(Member member, Report.Finished finished) {
+        ifLive(
+                finished.result().attempt(),
+                attempt -> stragglers.observe(attempt, finished.result().millis()));
+        run.share(member).failures = 0;
+        movedMillis = run.now;
+        String replica = finished.replica();
+        results.accept(member, finished.result(), replica == null ? null : run.members.alive(replica), true);
+        if (!takingOver && run.stages.get(finished.result().stage()).isComplete()) {
+            progress.advance();
+        }
+    }
+
+    void decided(List<String> accepted, List<String> rejected) {
+        movedMillis = run.now;
+        progress.decided(accepted, rejected);
+    }
+
+    void tick() {
+        if (takingOver) {
+            if (run.now - begunMillis > TAKE_OVER_MILLIS) {
+                finishTakingOver();
+            }
+            return;
+        }
+        faults.tick();
+        placement.retryParked();
+        Task choice = lineage.choiceLostForGood();
+        if (choice != null && run.stop()) {
+            run.effects.restart(
+                    run.request.runId(), run.request.execution(), "The agreed output of " + choice + " was lost");
+        }
+        failAtStandstill();
+    }
+
+    private void failAtStandstill() {
+        if (run.live.stream().anyMatch(attempt -> !attempt.blocked)) {
+            movedMillis = run.now;
+        } else if (run.now - movedMillis > STANDSTILL_MILLIS) {
+            String cause = "Nothing could run for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor();
+            if (faults.diskFullCause().isEmpty()) {
+                run.fail(Kind.TRANSIENT, cause);
+            } else {
+                run.fail(Kind.DISK_FULL, cause + ". A disk was full " + faults.diskFullCause());
+            }
+        }
+    }
+
+    void copyStragglers() {
+        if (!takingOver) {
+            stragglers.tick();
+        }
+    }
+
+    Placement placement() {
+        return placement;
+    }
+
+    String waitingFor() {
+        if (takingOver) {
+            return "the workers to tell the new leader what they hold";
+        }
+        Task parked = placement.firstParked();
+        return parked == null ? RunSummary.waitingFor(run) : "a worker (" + placement.whyParked(parked) + ")";
+    }
+}

@@ -1,0 +1,23 @@
+package reckon.schedule;
+
+/**
+ * What a run has cost. After a change of leader it lacks the work of workers that were lost before.
+ *
+ * @param rounds those that this leader proposed, and those agreed before it; publication is not among them
+ * @param waits the longest chain of stages that waited for all of their producers
+ * @param shuffledBytes the blocks that reached a task from another worker
+ * @param taskSeconds all attempts' time, the next two included
+ * @param redoneSeconds of attempts that were lost or failed, or that replaced lost output
+ * @param speculativeSeconds of attempts that lost a race
+ */
+public record RunFigures(
+        int rounds,
+        int waits,
+        long inputRows,
+        long shuffledBytes,
+        long durableBytes,
+        int tasks,
+        int attempts,
+        double taskSeconds,
+        double redoneSeconds,
+        double speculativeSeconds) {}

@@ -1,0 +1,112 @@
+package reckon.schedule;
+
+import java.util.Comparator;
+import java.util.List;
+import reckon.plan.Edge;
+import reckon.protocol.RunShape.Spread;
+import reckon.schedule.AttemptView.State;
+
+/** A run's state for people. */
+final class RunSummary {
+    private RunSummary() {}
+
+    static RunView view(Run run, String waitingFor) {
+        double all = 0;
+        double done = 0;
+        for (StageState stage : run.stages) {
+            all += stage.estimatedSeconds();
+            done += stage.estimatedSeconds() * stage.finished / Math.max(1, stage.tasks.size());
+        }
+        List<RunView.StageView> stages = run.stages.stream()
+                .map(stage -> new RunView.StageView(
+                        stage.id,
+                        stage.stage.name(),
+                        stage.tasks.size(),
+                        stage.finished,
+                        (int) stage.tasks.stream()
+                                .filter(task -> !task.live.isEmpty())
+                                .count(),
+                        stage.wanted - (stage.tasks.size() - stage.finished)))
+                .toList();
+        return new RunView(all == 0 ? 1 : Math.min(1, done / all), waitingFor, stages, figures(run));
+    }
+
+    /** What holds up a run that has workers for its tasks. */
+    static String waitingFor(Run run) {
+        for (StageState stage : run.stages) {
+            int redoing = stage.wanted - (stage.tasks.size() - stage.finished);
+            if (redoing > 0) {
+                return redoing + " tasks of " + stage + " whose output was lost";
+            }
+        }
+        return run.stages.stream()
+                .filter(stage -> stage.open && !stage.isReadable())
+                .max(Comparator.comparingDouble(stage -> stage.wanted * stage.stage.taskSeconds()))
+                .map(stage -> stage.isComplete()
+                        ? "agreement on " + stage
+                        : stage.wanted + " of " + stage.tasks.size() + " tasks of " + stage + whereLast(stage))
+                .orElse("publication");
+    }
+
+    private static String whereLast(StageState stage) {
+        return stage.wanted > 1
+                ? ""
+                : stage.tasks.stream()
+                        .flatMap(task -> task.live.stream())
+                        .findFirst()
+                        .map(attempt -> ", on worker " + attempt.member.info.id())
+                        .orElse("");
+    }
+
+    static RunFigures figures(Run run) {
+        long allMillis = 0;
+        long redoneMillis = 0;
+        long speculativeMillis = 0;
+        int started = 0;
+        for (Attempt attempt : run.attempts.values()) {
+            long millis = attempt.workedMillis(run.now);
+            started += attempt.startedMillis < 0 ? 0 : 1;
+            allMillis += millis;
+            if (attempt.state == State.OVERTAKEN && !attempt.redo) {
+                speculativeMillis += millis;
+            } else if (attempt.state != State.FINISHED && (attempt.redo || !attempt.isLive())) {
+                redoneMillis += millis;
+            }
+        }
+        long durableBytes = 0;
+        for (int edge = 0; edge < run.edgeBytes.length; edge++) {
+            durableBytes += run.edge(edge).mode() == Edge.Mode.DURABLE ? run.edgeBytes[edge] : 0;
+        }
+        List<Task> tasks =
+                run.stages.stream().flatMap(stage -> stage.tasks.stream()).toList();
+        long inputRows = tasks.stream()
+                .mapToLong(
+                        task -> task.result == null ? 0 : task.result.report().inputRows())
+                .sum();
+        return new RunFigures(
+                run.rounds,
+                waits(run),
+                inputRows,
+                run.shuffledBytes,
+                durableBytes,
+                tasks.size(),
+                started,
+                allMillis / 1000.0,
+                redoneMillis / 1000.0,
+                speculativeMillis / 1000.0);
+    }
+
+    private static int waits(Run run) {
+        int[] waits = new int[run.stages.size()];
+        int longest = 0;
+        for (StageState stage : run.stages) {
+            for (int edge : stage.shape.inputs()) {
+                StageState producers = run.producerOf(edge);
+                boolean flows = run.edge(edge).spread() == Spread.FORWARD && producers.items == 0;
+                waits[stage.id] = Math.max(waits[stage.id], waits[producers.id] + (flows ? 0 : 1));
+            }
+            longest = Math.max(longest, waits[stage.id]);
+        }
+        return longest;
+    }
+}

@@ -1,0 +1,9 @@
+package reckon.schedule;
+
+import java.util.List;
+
+/** @param progress from 0 to 1, by the estimated time of the finished tasks */
+public record RunView(double progress, String waitingFor, List<StageView> stages, RunFigures figures) {
+    /** @param redoing finished tasks whose output was lost and is needed */
+    public record StageView(int id, String name, int tasks, int finished, int running, int redoing) {}
+}

@@ -1,0 +1,290 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
+import reckon.protocol.RunShape;
+
+/**
+ * Runs plans on workers for one leader, during one term. Every method is called on one thread, with the time in
+ * milliseconds from a clock that never goes back, and none blocks.
+ */
+public final class Scheduler {
+    /** How often {@link #tick} is to be called. Only time-outs wait for it. */
+    public static final int TICK_MILLIS = 20;
+
+    /** A new leader waits for workers to stop arriving, so that a run does not make its homes on the first few. */
+    private static final long SETTLE_MILLIS = 300;
+
+    private static final long LONGEST_SETTLE_MILLIS = 2_000;
+    private static final long ASK_AGAIN_MILLIS = 300;
+    private static final long HAND_OVER_MILLIS = 2_000;
+    private static final long NO_WORKERS_MILLIS = 30_000;
+    /** By then the host has started every run that it takes over, so the workers' other runs are left-overs. */
+    private static final long ORPHAN_MILLIS = 30_000;
+
+    private static final int REMEMBERED_ENDS = 1_000;
+
+    /** A run that waits for workers, or for its shape. */
+    private static final class Pending {
+        final RunRequest request;
+        long askedMillis = Long.MIN_VALUE / 2;
+        int asks;
+
+        Pending(RunRequest request) {
+            this.request = request;
+        }
+    }
+
+    private final Effects effects;
+    private final Membership members;
+    private final long startMillis;
+    private final Map<String, Pending> pending = new LinkedHashMap<>();
+    private final Map<String, RunDriver> runs = new LinkedHashMap<>();
+    private final SequencedSet<String> ended = new LinkedHashSet<>();
+    private long now;
+    private long tickMillis;
+    private long staffedMillis;
+    private long mostlyStaffedMillis;
+    private int mostWorkers;
+
+    /** @param address this leader's, which workers send to */
+    public Scheduler(String address, long term, long nowMillis, Effects effects) {
+        this.effects = effects;
+        this.members = new Membership(address, term, effects, new WorkerEvents());
+        this.startMillis = nowMillis;
+        this.tickMillis = nowMillis;
+        this.now = nowMillis;
+    }
+
+    /** Starts a run, or takes it over with the work that its workers hold. An earlier execution of it is ended. */
+    public void start(RunRequest request, long nowMillis) {
+        setTime(nowMillis);
+        if (runs.containsKey(request.name()) || pending.containsKey(request.name())) {
+            return;
+        }
+        end(request.runId(), nowMillis);
+        ended.remove(request.runId());
+        if (runs.isEmpty() && pending.isEmpty()) {
+            mostWorkers = 0;
+        }
+        staffedMillis = now;
+        pending.put(request.name(), new Pending(request));
+        beginPending();
+        dispatch(null);
+    }
+
+    /** The ledger's verdicts on a proposal, by the items' names. A rejected item is proposed again. */
+    public void decided(String runId, int execution, List<String> accepted, List<String> rejected, long nowMillis) {
+        setTime(nowMillis);
+        driver(runId)
+                .filter(driver -> driver.run.request.execution() == execution && !driver.run.over)
+                .ifPresent(driver -> driver.decided(accepted, rejected));
+        dispatch(null);
+    }
+
+    /** Stops a run in any state, and has the workers drop it. */
+    public void end(String runId, long nowMillis) {
+        setTime(nowMillis);
+        pending.values().removeIf(run -> run.request.runId().equals(runId));
+        driver(runId).ifPresent(driver -> {
+            driver.run.stop();
+            runs.remove(driver.run.name);
+            members.broadcast(new Order.End(driver.run.name));
+        });
+        ended.addLast(runId);
+        if (ended.size() > REMEMBERED_ENDS) {
+            ended.removeFirst();
+        }
+    }
+
+    public void receive(Message message, long nowMillis) {
+        setTime(nowMillis);
+        if (message instanceof Message.Knock knock) {
+            members.knocked(knock.from(), now);
+        } else if (message instanceof Message.FromWorker fromWorker) {
+            members.receive(fromWorker, now);
+            dispatch(members.alive(fromWorker.from()));
+        }
+    }
+
+    /** A connection to or from this address has closed. */
+    public void closed(String address, long nowMillis) {
+        setTime(nowMillis);
+        Member member = members.alive(address);
+        if (member != null) {
+            members.lose(member, "the connection to worker " + member.info.id() + " closed", now);
+            dispatch(null);
+        }
+    }
+
+    public void tick(long nowMillis) {
+        setTime(nowMillis);
+        members.tick(now, Math.max(0, now - tickMillis - 2 * TICK_MILLIS));
+        if (now / 60_000 != tickMillis / 60_000) {
+            members.prune(now);
+        }
+        tickMillis = now;
+        watchStaffing();
+        beginPending();
+        going().forEach(RunDriver::tick);
+        dispatch(null);
+        if (going().stream().anyMatch(driver -> driver.placement().hasBacklog())) {
+            List.copyOf(members.idle()).forEach(this::fill);
+        }
+        going().forEach(RunDriver::copyStragglers);
+    }
+
+    public List<WorkerView> workers() {
+        return members.views();
+    }
+
+    /** Empty for a run that was not started, or has been ended. It takes time in proportion to the tasks. */
+    public Optional<RunView> view(String runId) {
+        if (pending.values().stream().anyMatch(run -> run.request.runId().equals(runId))) {
+            return Optional.of(new RunView(0, "workers", List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
+        }
+        return driver(runId).map(driver -> RunSummary.view(driver.run, driver.waitingFor()));
+    }
+
+    /** Every attempt of the run that this leader knows of, in the order in which it learnt of them. */
+    public List<AttemptView> timeline(String runId) {
+        return driver(runId).stream()
+                .flatMap(driver -> driver.run.attempts.values().stream())
+                .map(Attempt::view)
+                .toList();
+    }
+
+    private void setTime(long nowMillis) {
+        now = nowMillis;
+        runs.values().forEach(driver -> driver.run.now = nowMillis);
+    }
+
+    private Optional<RunDriver> driver(String runId) {
+        return runs.values().stream()
+                .filter(driver -> driver.run.request.runId().equals(runId))
+                .findFirst();
+    }
+
+    private List<RunDriver> going() {
+        List<RunDriver> going = new ArrayList<>(runs.values());
+        going.removeIf(driver -> driver.run.over);
+        return going;
+    }
+
+    private void dispatch(@Nullable Member speaker) {
+        going().forEach(driver -> driver.placement().offer());
+        if (speaker != null) {
+            fill(speaker);
+        }
+    }
+
+    /** Each free slot goes to the run with the fewest attempts, so that a small run is not stuck behind a large one. */
+    private void fill(Member member) {
+        List<RunDriver> going = going();
+        do {
+            going.sort(Comparator.comparingInt(driver -> driver.run.live.size()));
+        } while (going.stream().anyMatch(driver -> driver.placement().giveOne(member)));
+    }
+
+    private void beginPending() {
+        boolean hasSettled = now - members.lastJoinMillis() >= SETTLE_MILLIS + 2L * members.heartbeatMillis()
+                || now - startMillis >= LONGEST_SETTLE_MILLIS;
+        for (Pending run : List.copyOf(pending.values())) {
+            String name = run.request.name();
+            List<Member> holders = members.all().stream()
+                    .filter(member -> member.alive && member.runs.contains(name))
+                    .toList();
+            if (holders.isEmpty() && hasSettled && members.aliveCount() > 0) {
+                begin(run.request, RunShape.of(name, members.term(), members.roster(), run.request.plan()))
+                        .beginAfresh();
+            } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
+                run.askedMillis = now;
+                members.send(holders.get(run.asks++ % holders.size()), new Order.SendShape(name));
+            }
+        }
+    }
+
+    private RunDriver begin(RunRequest request, RunShape shape) {
+        var driver = new RunDriver(new Run(request, shape, members, effects, now));
+        pending.remove(request.name());
+        runs.put(request.name(), driver);
+        return driver;
+    }
+
+    private void watchStaffing() {
+        mostWorkers = Math.max(mostWorkers, members.aliveCount());
+        staffedMillis = members.aliveCount() > 0 ? now : staffedMillis;
+        mostlyStaffedMillis = 2 * members.aliveCount() >= mostWorkers ? now : mostlyStaffedMillis;
+        if (now - mostlyStaffedMillis > HAND_OVER_MILLIS && !going().isEmpty()) {
+            effects.handOver("Only " + members.aliveCount() + " of " + mostWorkers + " workers can be reached");
+            mostWorkers = members.aliveCount();
+        }
+        if (now - staffedMillis > NO_WORKERS_MILLIS) {
+            String cause = "No worker has been reachable for " + NO_WORKERS_MILLIS / 1000 + " s";
+            going().forEach(driver -> driver.run.fail(Kind.TRANSIENT, cause));
+            pending.values()
+                    .forEach(
+                            run -> effects.failed(run.request.runId(), run.request.execution(), Kind.TRANSIENT, cause));
+            pending.clear();
+        }
+    }
+
+    private final class WorkerEvents implements Membership.Listener {
+        @Override
+        public void attached(Member member, Report.Inventory inventory) {
+            for (RunDriver driver : going()) {
+                driver.attached(
+                        member,
+                        inventory.holdings().stream()
+                                .filter(holding -> holding.run().equals(driver.run.name))
+                                .findFirst()
+                                .orElse(null));
+            }
+            endLeftOvers(member);
+        }
+
+        @Override
+        public void reported(Member member, Report report) {
+            if (report instanceof Report.Heartbeat heartbeat) {
+                member.runs = heartbeat.runs();
+                members.send(member, new Order.Pulse(members.heartbeatMillis()));
+                endLeftOvers(member);
+            } else if (report instanceof Report.InRun inRun) {
+                RunDriver driver = runs.get(inRun.run());
+                Pending waiting = pending.get(inRun.run());
+                if (driver != null && !driver.run.over) {
+                    driver.reported(member, inRun);
+                } else if (waiting != null && report instanceof Report.Shape shape) {
+                    begin(waiting.request, shape.shape()).takeOver();
+                }
+            }
+        }
+
+        @Override
+        public void lost(Member member, String cause) {
+            going().forEach(driver -> driver.lost(member, cause));
+        }
+
+        private void endLeftOvers(Member member) {
+            for (String name : member.runs) {
+                if (!runs.containsKey(name) && !pending.containsKey(name)) {
+                    String runId = name.substring(0, name.lastIndexOf('.'));
+                    if (ended.contains(runId) || driver(runId).isPresent() || now - startMillis > ORPHAN_MILLIS) {
+                        members.send(member, new Order.End(name));
+                    }
+                }
+            }
+        }
+    }
+}

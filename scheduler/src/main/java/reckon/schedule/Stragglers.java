@@ -1,0 +1,91 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.schedule.AttemptView.State;
+
+/** Gives idle workers the tasks that are stuck in a queue, and copies of those that are late. */
+final class Stragglers {
+    private static final double LATE_FACTOR = 1.5;
+    private static final long LATE_MARGIN_MILLIS = 300;
+    /** Until a task of the stage has finished there is only the planner's estimate, which may be far off. */
+    private static final double UNMEASURED_FACTOR = 4;
+
+    private static final long UNMEASURED_MARGIN_MILLIS = 2_000;
+    private static final long LEAST_TELLING_MILLIS = 200;
+    private static final int MOST_LIVE_ATTEMPTS = 2;
+    private static final int MOST_ATTEMPTS_TO_COPY = 8;
+
+    private final Run run;
+    private final Placement placement;
+
+    Stragglers(Run run, Placement placement) {
+        this.run = run;
+        this.placement = placement;
+    }
+
+    /** Learns from an attempt that finished. */
+    void observe(Attempt attempt, long millis) {
+        StageState stage = attempt.task.stage;
+        rate(attempt, millis);
+        // A slow worker's times would hide the next straggler.
+        if (!attempt.member.isSlow()) {
+            stage.timed++;
+            stage.timedMillis += millis;
+            stage.timedBytes += attempt.inputBytes;
+        }
+    }
+
+    private static void rate(Attempt attempt, long millis) {
+        StageState stage = attempt.task.stage;
+        if (stage.timed > 0 && millis >= LEAST_TELLING_MILLIS) {
+            double ratio = millis / Math.max(LEAST_TELLING_MILLIS, stage.expectedMillis(attempt.inputBytes));
+            attempt.member.slowness = (attempt.member.slowness + ratio) / 2;
+        } else if (stage.timed > 0) {
+            attempt.member.slowness = (attempt.member.slowness + 1) / 2;
+        }
+    }
+
+    void tick() {
+        if (run.members.idle().isEmpty()) {
+            return;
+        }
+        List<Attempt> late = new ArrayList<>();
+        for (Attempt attempt : run.live) {
+            if (attempt.task.attempts < MOST_ATTEMPTS_TO_COPY && (isStuckInQueue(attempt) || isLate(attempt))) {
+                late.add(attempt);
+            }
+        }
+        for (Attempt attempt : late) {
+            Member idle = attempt.isLive() ? placement.idleFor(attempt.task) : null;
+            if (idle != null) {
+                if (isStuckInQueue(attempt)) {
+                    run.cancel(attempt, State.OVERTAKEN, "moved to an idle worker");
+                }
+                placement.assign(attempt.task, idle);
+            }
+        }
+    }
+
+    private static boolean isStuckInQueue(Attempt attempt) {
+        return attempt.ahead
+                && attempt.state == State.WAITING
+                && !attempt.blocked
+                && attempt.member.load > attempt.member.info.slots();
+    }
+
+    private boolean isLate(Attempt attempt) {
+        if (attempt.state != State.RUNNING || attempt.task.live.size() >= MOST_LIVE_ATTEMPTS) {
+            return false;
+        }
+        StageState stage = attempt.task.stage;
+        long elapsed = run.now - attempt.startedMillis;
+        if (stage.timed == 0) {
+            return elapsed > UNMEASURED_FACTOR * 1000 * stage.stage.taskSeconds() + UNMEASURED_MARGIN_MILLIS;
+        }
+        double expected = stage.expectedMillis(attempt.inputBytes);
+        boolean copyWouldWin =
+                attempt.member.isSlow() && attempt.member.slowness * expected - elapsed > expected + LATE_MARGIN_MILLIS;
+        return copyWouldWin || elapsed > LATE_FACTOR * expected + LATE_MARGIN_MILLIS;
+    }
+}

@@ -1,0 +1,62 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.protocol.Result;
+
+/** One task, and where its output is. */
+final class Task {
+    /** @param whole false if the worker may have forgotten some of the blocks */
+    record Holder(Member member, long attempt, boolean whole) {}
+
+    record Waiter(Attempt attempt, int edge) {}
+
+    final StageState stage;
+    final int index;
+    /** The machines that have all of its input files; null if it can run anywhere. */
+    final @Nullable List<String> machines;
+
+    /** That of the first attempt to finish. Later attempts only make the same blocks again. */
+    @Nullable
+    Result result;
+
+    final List<Holder> holders = new ArrayList<>(2);
+    final List<Attempt> live = new ArrayList<>(1);
+    /** Attempts that cannot start until this task has run again. */
+    final List<Waiter> waiters = new ArrayList<>(0);
+    /** Workers on which it failed, or which could not get its input. */
+    final List<Member> barred = new ArrayList<>(0);
+
+    /** It has yet to finish, or its output is lost and needed. */
+    boolean wanted = true;
+    /** Something waits for it that could otherwise run. It does not change while the task is queued. */
+    boolean urgent;
+    /** The worker in whose queue it is. */
+    @Nullable
+    Member queuedAt;
+
+    long inputBytes;
+    int attempts;
+    int failures;
+    int complaints;
+
+    Task(StageState stage, int index, @Nullable List<String> machines) {
+        this.stage = stage;
+        this.index = index;
+        this.machines = machines;
+    }
+
+    boolean canRunOn(Member member) {
+        return !barred.contains(member) && (machines == null || machines.contains(member.info.machine()));
+    }
+
+    boolean hasWholeHolder() {
+        return holders.stream().anyMatch(Holder::whole);
+    }
+
+    @Override
+    public String toString() {
+        return "task " + index + " of " + stage;
+    }
+}
