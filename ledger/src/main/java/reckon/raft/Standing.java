@@ -7,7 +7,7 @@ package reckon.raft;
  */
 public record Standing(Phase phase, String detail) {
     public enum Phase {
-        /** It has just started, and neither votes nor acknowledges entries yet. */
+        /** It has just started, and has not yet joined and caught up. */
         WAITING,
         /** It cannot join safely until other members return or the operator steps in. */
         BLOCKED,

@@ -1,0 +1,131 @@
+package reckon.raft;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcFactory;
+import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServices;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+
+/** The library's gRPC transport, except that a member behind its {@link Gate} asks for no votes. Loaded by name. */
+public final class GatedRpcType implements RpcType {
+    static final String GATE_PARAMETER = "reckon.gate";
+
+    @Override
+    public String name() {
+        return GatedRpcType.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+        Gate gate = parameters.getNonNull(GATE_PARAMETER, Gate.class);
+        return new GrpcFactory(parameters) {
+            @Override
+            public GrpcServices newRaftServerRpc(RaftServer server) {
+                return new GatedServices((GrpcServicesImpl) super.newRaftServerRpc(server), gate);
+            }
+
+            @Override
+            public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+                gate.leads(follower);
+                return new Appender(server, state, follower);
+            }
+        };
+    }
+
+    private static final class Appender extends GrpcLogAppender {
+        Appender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+            super(server, state, follower);
+        }
+
+        @Override
+        public GrpcServicesImpl getServerRpc() {
+            return ((GatedServices) getServer().getRaftServer().getServerRpc()).plain();
+        }
+    }
+
+    private record GatedServices(GrpcServicesImpl plain, Gate gate) implements GrpcServices {
+        @Override
+        public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+            if (!gate.isOpen()) {
+                throw new IOException("this member has not joined yet");
+            }
+            try {
+                return plain.requestVote(request);
+            } catch (StatusRuntimeException e) {
+                if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
+                    // gRPC would back off for up to two minutes from a peer that has been down for long.
+                    plain.handleException(
+                            RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+                }
+                throw e;
+            }
+        }
+
+        @Override
+        public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+            return plain.appendEntries(request);
+        }
+
+        @Override
+        public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+            return plain.installSnapshot(request);
+        }
+
+        @Override
+        public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+                throws IOException {
+            return plain.startLeaderElection(request);
+        }
+
+        @Override
+        public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {
+            plain.handleException(peer, e, reconnect);
+        }
+
+        @Override
+        public void addRaftPeers(Collection<RaftPeer> peers) {
+            plain.addRaftPeers(peers);
+        }
+
+        @Override
+        public InetSocketAddress getInetSocketAddress() {
+            return plain.getInetSocketAddress();
+        }
+
+        @Override
+        public RpcType getRpcType() {
+            return plain.getRpcType();
+        }
+
+        @Override
+        public void start() throws IOException {
+            plain.start();
+        }
+
+        @Override
+        public void close() throws IOException {
+            plain.close();
+        }
+    }
+}

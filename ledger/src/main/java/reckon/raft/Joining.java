@@ -1,0 +1,116 @@
+package reckon.raft;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import reckon.raft.PeerLinks.Answer;
+import reckon.raft.PeerLinks.Leave;
+import reckon.raft.PeerLinks.Question;
+import reckon.raft.PeerLinks.Wish;
+import reckon.raft.RestartRule.Decision;
+import reckon.raft.Standing.Phase;
+
+/**
+ * Takes one life of a member from its start to voting. Its disk may be old, so it may have forgotten entries and terms
+ * that others counted on. Once an entry has been committed without it, every majority has another member that knows
+ * them all. Where no such entry can be committed, the {@link RestartRule} decides.
+ */
+final class Joining {
+    /** Members that are started together come up some seconds apart. */
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private static final Standing VOTING = new Standing(Phase.VOTING, "");
+    private static final Standing CATCHING_UP = new Standing(Phase.WAITING, "Catching up with the leader");
+
+    private final RaftNode node;
+    private final PeerLinks links;
+    private final Set<Member> known;
+    private final long startedNanos = System.nanoTime();
+    private long catchUpIndex = -1;
+    private boolean superseded;
+
+    Joining(RaftNode node, PeerLinks links, List<Member> configured) {
+        this.node = node;
+        this.links = links;
+        this.known = new LinkedHashSet<>(configured);
+    }
+
+    /** Whether the leader's ledger has another id, so that this member's log is of no use. */
+    boolean isSuperseded() {
+        return superseded;
+    }
+
+    /** Blocks for at most one round of questions. */
+    Standing step(boolean forced) {
+        if (node.gate().isOpen()) {
+            return node.hasApplied(catchUpIndex) ? VOTING : CATCHING_UP;
+        }
+        if (!node.hasReplayed()) {
+            return new Standing(Phase.WAITING, "Reading its log");
+        }
+        Report own = node.report();
+        known.addAll(own.members());
+        List<Answer> answers =
+                askAll(links, known, new Question(Wish.JOIN, own)).join();
+        for (Answer answer : answers) {
+            if (answer.leave() == Leave.GRANTED) {
+                return joinUnder(answer.report(), own);
+            } else if (answer.leave() == Leave.NOT_A_MEMBER) {
+                return blocked(RestartRule.notAMember(own.member()));
+            }
+        }
+        List<Report> reports = reportsOf(own, answers);
+        known.addAll(RestartRule.membersOf(reports));
+        return switch (RestartRule.decide(own.member(), reports, forced)) {
+            case Decision.Join _ -> {
+                node.gate().open();
+                yield VOTING;
+            }
+            case Decision.Wait _ -> new Standing(Phase.WAITING, "Waiting for the others to commit an entry");
+            case Decision.Blocked(String reason) -> blocked(reason);
+        };
+    }
+
+    private Standing joinUnder(Report leader, Report own) {
+        superseded = !own.ledgerId().isEmpty() && !own.ledgerId().equals(leader.ledgerId());
+        if (!superseded) {
+            catchUpIndex = leader.lastIndex();
+            node.gate().open();
+        }
+        return CATCHING_UP;
+    }
+
+    private Standing blocked(String reason) {
+        return new Standing(
+                System.nanoTime() - startedNanos < PATIENCE.toNanos() ? Phase.WAITING : Phase.BLOCKED, reason);
+    }
+
+    static List<Report> reportsOf(Report own, List<Answer> answers) {
+        return Stream.concat(Stream.of(own), answers.stream().map(Answer::report))
+                .toList();
+    }
+
+    /** The answers of all the others, or the leader's alone as soon as it has decided. */
+    static CompletableFuture<List<Answer>> askAll(PeerLinks links, Collection<Member> members, Question question) {
+        CompletableFuture<List<Answer>> result = new CompletableFuture<>();
+        List<CompletableFuture<Optional<Answer>>> asked = new ArrayList<>();
+        for (Member member : members) {
+            if (!member.equals(question.from().member())) {
+                asked.add(links.ask(member, question).thenApply(answer -> {
+                    answer.filter(it -> it.leave() != Leave.NONE).ifPresent(it -> result.complete(List.of(it)));
+                    return answer;
+                }));
+            }
+        }
+        var _ = CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> result.complete(
+                        asked.stream().flatMap(one -> one.join().stream()).toList()));
+        return result;
+    }
+}

@@ -1,0 +1,96 @@
+package reckon.raft;
+
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Replica;
+
+/** Tells the listener what happened, on one thread. A leader is announced only once the ledger has its id. */
+final class Leadership implements LedgerMachine.Observer, AutoCloseable {
+    private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(5);
+    private static final long NOT_FORCED = Long.MAX_VALUE;
+
+    private final LedgerListener listener;
+    private final Submissions submissions;
+    private final Supplier<@Nullable RaftNode> nodes;
+    private final ExecutorService events = Submissions.thread("ledger-events");
+    private volatile long announcedTerm;
+    private volatile boolean identifying;
+    private volatile long forcedAtIndex = NOT_FORCED;
+
+    Leadership(LedgerListener listener, Submissions submissions, Supplier<@Nullable RaftNode> nodes) {
+        this.listener = listener;
+        this.submissions = submissions;
+        this.nodes = nodes;
+    }
+
+    boolean isAnnounced() {
+        return announcedTerm != 0;
+    }
+
+    /** The ledger then gets a new id, by which a member that missed the recovery learns that its log is void. */
+    void force(long lastIndex) {
+        forcedAtIndex = lastIndex;
+    }
+
+    boolean isForced() {
+        return forcedAtIndex != NOT_FORCED;
+    }
+
+    @Override
+    public void applied(long index, Replica.Applied applied) {
+        if (applied.command() instanceof Command.Identify && index > forcedAtIndex) {
+            forcedAtIndex = NOT_FORCED;
+        }
+        Submissions.executeUnlessClosed(events, () -> listener.applied(index, applied.command(), applied.reply()));
+        submissions.settle(applied.submission(), new Outcome.Applied(applied.reply()));
+    }
+
+    @Override
+    public void roleChanged() {
+        Submissions.executeUnlessClosed(events, this::announce);
+    }
+
+    /** The library tells of a step down while it is still making it, so the role is also looked at now and then. */
+    void check(RaftNode node) {
+        if (node.leadingTerm() != announcedTerm) {
+            roleChanged();
+        }
+    }
+
+    private void announce() {
+        RaftNode node = nodes.get();
+        long term = node == null ? 0 : node.leadingTerm();
+        if (announcedTerm != 0 && announcedTerm != term) {
+            announcedTerm = 0;
+            listener.leadershipLost();
+        }
+        if (node == null || term == announcedTerm || identifying) {
+            return;
+        }
+        if (isForced() || node.machine().read(LedgerView::ledgerId).isEmpty()) {
+            identifying = true;
+            String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+            var _ = submissions
+                    .submit(node, new Command.Identify(id), IDENTIFY_TIMEOUT)
+                    .thenRun(() -> {
+                        identifying = false;
+                        roleChanged();
+                    });
+        } else {
+            announcedTerm = term;
+            listener.leadershipGained(term);
+        }
+    }
+
+    @Override
+    public void close() {
+        roleChanged();
+        events.shutdown();
+    }
+}

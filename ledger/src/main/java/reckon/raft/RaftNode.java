@@ -1,0 +1,189 @@
+package reckon.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.function.CheckedSupplier;
+
+/** One life of the library's server, from a start behind a closed {@link Gate} to its close. */
+final class RaftNode implements AutoCloseable {
+    /** The same in every cluster, so that a member with an empty folder knows it. Certificates keep clusters apart. */
+    private static final RaftGroupId GROUP =
+            RaftGroupId.valueOf(UUID.fromString("7265636b-6f6e-4c65-6467-657200000001"));
+
+    private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Member self;
+    private final boolean founder;
+    private final Gate gate = new Gate();
+    private final LedgerMachine machine;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId client = ClientId.randomId();
+
+    RaftNode(LedgerConfig config, MutualTls tls, LedgerMachine.Observer observer, ServerServiceDefinition service)
+            throws IOException {
+        // The library would end the process when its port is taken.
+        ExitUtils.disableSystemExit();
+        MemberFolder folder = new MemberFolder(config);
+        self = config.self();
+        founder = folder.open().founder();
+        machine = new LedgerMachine(observer);
+        Parameters parameters = new Parameters();
+        parameters.put(GatedRpcType.GATE_PARAMETER, gate, Gate.class);
+        GrpcConfigKeys.TLS.setConf(parameters, tls.forLibrary());
+        GrpcConfigKeys.Server.setServicesCustomizer(
+                parameters, (builder, _) -> builder.addService(service).intercept(gate));
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self.id()))
+                .setGroup(RaftGroup.valueOf(
+                        GROUP, config.members().stream().map(Member::peer).toList()))
+                .setStateMachine(machine)
+                .setProperties(RatisSettings.of(self, folder.log()))
+                .setParameters(parameters)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(GROUP);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw new IOException(rootOf(e).toString(), e);
+        }
+    }
+
+    static Throwable rootOf(Throwable failure) {
+        return failure.getCause() == null ? failure : rootOf(failure.getCause());
+    }
+
+    Gate gate() {
+        return gate;
+    }
+
+    LedgerMachine machine() {
+        return machine;
+    }
+
+    Report report() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+            last = snapshot.getTermIndex();
+        }
+        return new Report(
+                self,
+                gate.isOpen(),
+                last == null && !founder,
+                last == null ? -1 : last.getTerm(),
+                last == null ? -1 : last.getIndex(),
+                machine.read(view -> view.ledgerId()),
+                members());
+    }
+
+    List<Member> members() {
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(Member::of)
+                .sorted(Comparator.comparing(Member::id))
+                .toList();
+    }
+
+    Optional<String> leaderId() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    /** The term in which this member leads and has applied all earlier entries, or 0. */
+    long leadingTerm() {
+        DivisionInfo info = division.getInfo();
+        long term = info.getCurrentTerm();
+        return isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
+    }
+
+    boolean hasApplied(long index) {
+        return division.getInfo().getLastAppliedIndex() >= index;
+    }
+
+    /** Whether everything that is known to be committed has been applied. */
+    boolean hasReplayed() {
+        return hasApplied(division.getRaftLog().getLastCommittedIndex());
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive() && machine.failure().isEmpty();
+    }
+
+    /** Goes to this member alone and is never sent again, so that no command is applied twice. */
+    CompletableFuture<Void> append(byte[] entry) {
+        return call(() -> server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build()));
+    }
+
+    /** To the follower that answered last. */
+    CompletableFuture<Void> handOver() {
+        return call(() -> {
+            RaftPeerId next = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                    .min(Comparator.comparingLong(follower -> follower.getLastRpcElapsedTimeMs()))
+                    .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
+                    .orElseThrow(() -> new IOException("this coordinator has no follower"));
+            return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    client, server.getId(), GROUP, CallId.getAndIncrement(), next, HAND_OVER_TIMEOUT.toMillis()));
+        });
+    }
+
+    CompletableFuture<Void> setMembers(List<Member> members) {
+        return call(() -> server.setConfigurationAsync(new SetConfigurationRequest(
+                client,
+                server.getId(),
+                GROUP,
+                CallId.getAndIncrement(),
+                members.stream().map(Member::peer).toList())));
+    }
+
+    private static CompletableFuture<Void> call(
+            CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
+        try {
+            return request.get().thenAccept(reply -> {
+                if (!reply.isSuccess()) {
+                    throw new CompletionException(reply.getException());
+                }
+            });
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+}

@@ -1,0 +1,72 @@
+package reckon.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where the ledger departs from the library's defaults, and why. */
+final class RatisSettings {
+    private static final int SNAPSHOT_EVERY_ENTRIES = 512;
+
+    private RatisSettings() {}
+
+    static RaftProperties of(Member self, Path log) {
+        RaftProperties properties = new RaftProperties();
+        network(properties, self);
+        timing(properties);
+        storage(properties, log);
+        return properties;
+    }
+
+    private static void network(RaftProperties properties, Member self) {
+        RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
+        GrpcConfigKeys.Server.setHost(properties, self.host());
+        GrpcConfigKeys.Server.setPort(properties, self.port());
+        // Two peers do not need two threads for each core.
+        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
+        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
+    }
+
+    private static void timing(RaftProperties properties) {
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(Integer.getInteger("min", 300)));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Integer.getInteger("max", 600)));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
+        // A leader that stepped down would not stand for 10 s, even if it alone has the entries needed to win.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
+        // A member that returns would wait up to 5 s for the leader's next try.
+        RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
+        // A pause of a minute would close the server.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));
+    }
+
+    private static void storage(RaftProperties properties, Path log) {
+        RaftServerConfigKeys.setStorageDir(properties, List.of(log.toFile()));
+        RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+        RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        // A tail torn by a power loss was never acknowledged. Any other damage makes an old disk, which the gate meets.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_EVERY_ENTRIES);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        // Otherwise one member that is down lets the others' logs grow for ever.
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    }
+
+    private static TimeDuration millis(int millis) {
+        return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,283 @@
+package reckon.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.plan.ReckonException;
+import reckon.raft.PeerLinks.Answer;
+import reckon.raft.PeerLinks.Leave;
+import reckon.raft.PeerLinks.Question;
+import reckon.raft.PeerLinks.Wish;
+import reckon.raft.Standing.Phase;
+
+/** One coordinator's member of the ledger. Any thread may call, and only starting and closing block. */
+public final class ReplicatedLedger implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLedger.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
+
+    private final LedgerConfig config;
+    private final MutualTls tls;
+    private final PeerLinks links;
+    private final Submissions submissions = new Submissions();
+    private final Leadership leadership;
+    private final Set<Member> invited = ConcurrentHashMap.newKeySet();
+    private final CountDownLatch closing = new CountDownLatch(1);
+    private final Thread keeper =
+            Thread.ofPlatform().name("ledger-keeper").daemon().unstarted(this::keep);
+    private volatile @Nullable RaftNode node;
+    private volatile Standing standing = new Standing(Phase.WAITING, "Starting");
+
+    private ReplicatedLedger(LedgerConfig config, LedgerListener listener) throws IOException {
+        this.config = config;
+        this.tls = new MutualTls(config.tls());
+        this.links = new PeerLinks(tls.forClient());
+        this.leadership = new Leadership(listener, submissions, () -> node);
+    }
+
+    /** Marks a folder as one of a new cluster's. A member that has lost its folder needs only {@link #start}. */
+    public static void init(LedgerConfig config) {
+        try {
+            new MemberFolder(config).found();
+        } catch (IOException e) {
+            throw cannotStart(config, e);
+        }
+    }
+
+    /** Returns once it listens. {@link #standing} tells when it takes part. */
+    public static ReplicatedLedger start(LedgerConfig config, LedgerListener listener) {
+        try {
+            ReplicatedLedger ledger = new ReplicatedLedger(config, listener);
+            ledger.node = ledger.newNode();
+            ledger.keeper.start();
+            return ledger;
+        } catch (IOException | IllegalArgumentException e) {
+            throw cannotStart(config, e);
+        }
+    }
+
+    /** Only the leader can submit. The future never fails, and is complete by the end of the timeout. */
+    public CompletableFuture<Outcome> submit(Command command, Duration timeout) {
+        return leadership.isAnnounced()
+                ? submissions.submit(node(), command, timeout)
+                : Submissions.notSubmitted("This coordinator is not the leader");
+    }
+
+    /**
+     * Reads this member's copy, which may be stale even on the leader: submit a {@link Command.NoOp} first if that
+     * matters. No entry is applied meanwhile, so the reader must be quick and must not keep the view.
+     */
+    public <T> T read(Function<LedgerView, T> reader) {
+        return node().machine().read(reader);
+    }
+
+    public Standing standing() {
+        return standing;
+    }
+
+    /** The leader that this member last heard from. */
+    public Optional<String> leaderId() {
+        return node().leaderId();
+    }
+
+    public List<Member> members() {
+        return node().members();
+    }
+
+    /** Asks a follower to take over. On the leader only. */
+    public CompletableFuture<Void> handOver() {
+        return explained("hand the leadership over", node().handOver());
+    }
+
+    /** Swaps a member for a running one with a new id, a new address and an empty folder. On the leader only. */
+    public CompletableFuture<Void> replace(String oldId, Member fresh) {
+        List<Member> next = new ArrayList<>(members());
+        if (!next.contains(fresh) || next.stream().anyMatch(one -> one.id().equals(oldId))) {
+            // The old member could come back at its address, and its acknowledgements would count as the new one's.
+            if (next.stream()
+                    .anyMatch(
+                            one -> one.id().equals(fresh.id()) || one.address().equals(fresh.address()))) {
+                return refused("A replacement needs a new id and a new address. A coordinator that has only lost its"
+                        + " folder can simply be started again.");
+            }
+            if (!next.removeIf(one -> one.id().equals(oldId))) {
+                return refused("There is no coordinator '" + oldId + "'");
+            }
+            next.add(fresh);
+        }
+        invited.add(fresh);
+        return explained("replace coordinator '" + oldId + "'", node().setMembers(next))
+                .whenComplete((_, _) -> invited.remove(fresh));
+    }
+
+    /**
+     * Lets the running members go on from the highest log among them, if they are a majority and cannot otherwise.
+     * Entries that only missing disks hold are lost, so the leader must then catch up from the warehouse.
+     */
+    public CompletableFuture<Void> recover() {
+        Report own = node().report();
+        return Joining.askAll(links, own.members(), new Question(Wish.REPORT, own))
+                .thenCompose(answers -> {
+                    List<Report> running = Joining.reportsOf(own, answers);
+                    int majority = own.members().size() / 2 + 1;
+                    if (running.stream().filter(Report::joined).count() >= majority) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    if (running.size() < majority) {
+                        return refused(
+                                "Recovery needs %d running coordinators. Start them, with empty folders where their disks are gone."
+                                        .formatted(majority));
+                    }
+                    leadership.force(own.lastIndex());
+                    return Joining.askAll(links, own.members(), new Question(Wish.FORCE, own))
+                            .thenRun(() -> LOG.warn("Recovering the ledger from {} coordinators", running.size()));
+                });
+    }
+
+    private CompletableFuture<Answer> answer(Question question) {
+        RaftNode current = node;
+        if (current == null || !current.hasReplayed()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("starting"));
+        }
+        if (question.wish() == Wish.FORCE) {
+            leadership.force(current.report().lastIndex());
+        }
+        if (question.wish() != Wish.JOIN || !leadership.isAnnounced()) {
+            return CompletableFuture.completedFuture(new Answer(current.report(), Leave.NONE));
+        }
+        Member asker = question.from().member();
+        return submit(new Command.NoOp(), PeerLinks.TIMEOUT.dividedBy(2)).thenApply(outcome -> {
+            Leave leave = Leave.NONE;
+            if (outcome instanceof Outcome.Applied) {
+                current.gate().forgetProgressBeyond(asker.id(), question.from().lastIndex());
+                leave = current.members().contains(asker) || invited.contains(asker)
+                        ? Leave.GRANTED
+                        : Leave.NOT_A_MEMBER;
+            }
+            return new Answer(current.report(), leave);
+        });
+    }
+
+    /** A server that stops by itself, as on a full disk, is started again, and passes the gate like any other. */
+    private void keep() {
+        try {
+            while (live(node())) {
+                restart();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns false once the ledger is closed. */
+    private boolean live(RaftNode current) throws InterruptedException {
+        Joining joining = new Joining(current, links, config.members());
+        try (current) {
+            while (current.isAlive() && !joining.isSuperseded()) {
+                stand(joining.step(leadership.isForced()));
+                leadership.check(current);
+                if (isClosedWithin(standing.phase() == Phase.BLOCKED ? TICK.multipliedBy(10) : TICK)) {
+                    return false;
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The ledger's server failed", e);
+        }
+        leadership.roleChanged();
+        if (joining.isSuperseded()) {
+            setLogAside();
+            return true;
+        }
+        String cause = current.machine().failure().map(Throwable::toString).orElse("see the log");
+        stand(new Standing(Phase.STOPPED, "The ledger's server stopped: " + cause));
+        return !isClosedWithin(RESTART_DELAY);
+    }
+
+    private void setLogAside() {
+        try {
+            LOG.warn(
+                    "The leader has another ledger. This one's log is now in {}",
+                    new MemberFolder(config).setLogAside());
+        } catch (IOException e) {
+            LOG.error("Cannot set the superseded log aside", e);
+        }
+    }
+
+    private void restart() throws InterruptedException {
+        do {
+            try {
+                node = newNode();
+                return;
+            } catch (IOException | RuntimeException e) {
+                stand(new Standing(Phase.STOPPED, cannotStart(config, e).getMessage()));
+            }
+        } while (!isClosedWithin(RESTART_DELAY));
+    }
+
+    private RaftNode newNode() throws IOException {
+        return new RaftNode(config, tls, leadership, PeerLinks.service(this::answer));
+    }
+
+    private void stand(Standing next) {
+        if (!next.equals(standing) && (next.phase() == Phase.BLOCKED || next.phase() == Phase.STOPPED)) {
+            LOG.warn("Coordinator {}: {}", config.id(), next.detail());
+        }
+        standing = next;
+    }
+
+    private boolean isClosedWithin(Duration time) throws InterruptedException {
+        return closing.await(time.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private RaftNode node() {
+        return Objects.requireNonNull(node);
+    }
+
+    private static CompletableFuture<Void> refused(String message) {
+        return CompletableFuture.failedFuture(new ReckonException(ReckonException.Kind.USAGE, message));
+    }
+
+    private static CompletableFuture<Void> explained(String what, CompletableFuture<Void> call) {
+        return call.exceptionally(failure -> {
+            String cause = RaftNode.rootOf(failure).getMessage();
+            throw new ReckonException(ReckonException.Kind.TRANSIENT, "Cannot " + what + ": " + cause, failure);
+        });
+    }
+
+    private static ReckonException cannotStart(LedgerConfig config, Exception cause) {
+        return new ReckonException(
+                ReckonException.Kind.TRANSIENT,
+                "Cannot start coordinator %s in %s: %s"
+                        .formatted(config.self().describe(), config.directory(), RaftNode.rootOf(cause)),
+                cause);
+    }
+
+    @Override
+    public void close() {
+        closing.countDown();
+        links.close();
+        try {
+            var _ = keeper.join(CLOSE_TIMEOUT);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        standing = new Standing(Phase.STOPPED, "Closed");
+        leadership.close();
+        submissions.close();
+    }
+}

@@ -1,0 +1,116 @@
+package reckon.raft;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides whether a member may join when no leader can vouch for it.
+ *
+ * <p>No member can tell that its own disk is old, so we assume only that at most a minority's are. Then some disk
+ * still has every acknowledged entry, and so does the highest log of all. Just enough members join to make a majority,
+ * highest first: an election then needs every one of their votes, so its winner has the highest log.
+ */
+final class RestartRule {
+    static final String RECOVERY = "reckon coordinator recover";
+
+    sealed interface Decision {
+        record Join() implements Decision {}
+
+        /** Others go first, and their leader lets this member in. */
+        record Wait() implements Decision {}
+
+        record Blocked(String reason) implements Decision {}
+    }
+
+    private RestartRule() {}
+
+    /**
+     * @param answers from every member that could be reached, this one included
+     * @param forced whether the operator accepts the loss of what only missing disks hold
+     */
+    static Decision decide(Member self, List<Report> answers, boolean forced) {
+        List<Report> current = withoutSuperseded(answers);
+        List<Member> members = membersOf(current);
+        if (!members.contains(self)) {
+            return new Decision.Blocked(notAMember(self));
+        }
+        List<Report> reports =
+                current.stream().filter(one -> members.contains(one.member())).toList();
+        int majority = members.size() / 2 + 1;
+        long joined = reports.stream().filter(Report::joined).count();
+        if (joined >= majority) {
+            return new Decision.Wait();
+        }
+        if (reports.size() < (forced ? majority : members.size())) {
+            return new Decision.Blocked(unreachable(members, reports));
+        }
+        if (!forced && reports.stream().filter(Report::lost).count() > members.size() - majority) {
+            return new Decision.Blocked(tooManyLost(reports));
+        }
+        Report highest = Collections.max(reports, Report.BY_LOG);
+        List<Report> waiting = reports.stream()
+                .filter(one -> !one.joined())
+                .sorted(Report.BY_LOG
+                        .reversed()
+                        .thenComparing(one -> one.member().id()))
+                .toList();
+        int rank = waiting.stream().map(Report::member).toList().indexOf(self);
+        return rank < majority - joined || Report.BY_LOG.compare(waiting.get(rank), highest) == 0
+                ? new Decision.Join()
+                : new Decision.Wait();
+    }
+
+    /** The members according to the highest log. */
+    static List<Member> membersOf(List<Report> reports) {
+        return Collections.max(reports, Report.BY_LOG.thenComparing(Report::lost, Comparator.reverseOrder()))
+                .members();
+    }
+
+    /** A member that missed a recovery may hold a higher log, of a history that the majority has left behind. */
+    private static List<Report> withoutSuperseded(List<Report> reports) {
+        String agreed = reports.stream()
+                .filter(one -> !one.ledgerId().isEmpty())
+                .filter(one -> countOf(one.ledgerId(), reports) > one.members().size() / 2)
+                .map(Report::ledgerId)
+                .findFirst()
+                .orElse("");
+        return reports.stream()
+                .map(one -> agreed.isEmpty() || one.ledgerId().isEmpty() || agreed.equals(one.ledgerId())
+                        ? one
+                        : new Report(one.member(), one.joined(), true, -1, -1, "", one.members()))
+                .toList();
+    }
+
+    private static long countOf(String ledgerId, List<Report> reports) {
+        return reports.stream().filter(one -> one.ledgerId().equals(ledgerId)).count();
+    }
+
+    static String notAMember(Member self) {
+        return "%s is not a member of the ledger. Add it with 'reckon coordinator replace'.".formatted(self.describe());
+    }
+
+    private static String unreachable(List<Member> members, List<Report> reports) {
+        String missing = members.stream()
+                .filter(member -> reports.stream().noneMatch(one -> one.member().equals(member)))
+                .map(Member::describe)
+                .collect(joining(", "));
+        return ("There is no majority, and this coordinator cannot tell whether its disk is current without %s."
+                        + " Start what is down, with an empty folder if its disk is gone. If it cannot come back,"
+                        + " make sure that it is stopped and run '%s'.")
+                .formatted(missing, RECOVERY);
+    }
+
+    private static String tooManyLost(List<Report> reports) {
+        String lost = reports.stream()
+                .filter(Report::lost)
+                .map(one -> one.member().id())
+                .sorted()
+                .collect(joining(", "));
+        return ("The folders of %s are empty, so acknowledged entries may be lost. Run '%s' to go on from what is"
+                        + " left and from the warehouse. For a new cluster, run 'reckon coordinator init' first.")
+                .formatted(lost, RECOVERY);
+    }
+}
