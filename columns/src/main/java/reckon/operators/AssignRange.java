@@ -1,0 +1,86 @@
+package reckon.operators;
+
+import java.util.Arrays;
+import java.util.List;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Vector;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+
+/** Adds to each row the count of cuts that sort before or with it. */
+public final class AssignRange {
+    private final Ordering ordering;
+    private final int columnCount;
+    private final Vector[] cuts;
+    private final int cutCount;
+
+    /** Reads all cuts, and closes their stream. */
+    public AssignRange(Rel.AssignRange rel, BatchStream cutRows) {
+        ordering = new Ordering(rel.order(), rel.input().columns());
+        columnCount = rel.order().size();
+        List<Column> columns = rel.order().stream().map(SortKey::column).toList();
+        Batch unsorted =
+                Batches.collect(cutRows, columns.stream().map(Column::type).toList());
+        Ordering cutOrdering = new Ordering(rel.order(), columns);
+        cutCount = unsorted.rows();
+        int[] order = Sorter.sort(cutOrdering, cutOrdering.keysOf(unsorted), cutCount);
+        cuts = cutOrdering.keysOf(Batches.gather(unsorted, order, cutCount));
+    }
+
+    public Batch apply(Batch batch) {
+        Vector[] keys = ordering.keysOf(batch);
+        long[] ranges = new long[batch.rows()];
+        if (columnCount > 0
+                && cutCount > 0
+                && keys[0] instanceof Vector.Longs first
+                && first.nulls() == null
+                && cuts[0].nulls() == null) {
+            searchByFirstColumn(first.values(), keys, ranges);
+        } else {
+            Arrays.setAll(ranges, row -> search(keys, row, 0));
+        }
+        return Batches.extend(batch, List.of(new Vector.Longs(ranges, null)));
+    }
+
+    /** Most rows differ from every cut in their first column, and need no other. */
+    private void searchByFirstColumn(long[] values, Vector[] keys, long[] ranges) {
+        long[] firstCuts = ((Vector.Longs) cuts[0]).values();
+        long flip = ordering.isDescending(0) ? -1 : 0;
+        for (int row = 0; row < ranges.length; row++) {
+            int before = countBefore(firstCuts, flip, values[row] ^ flip);
+            ranges[row] = before < cutCount && firstCuts[before] == values[row] ? search(keys, row, before) : before;
+        }
+    }
+
+    /** A binary search whose steps do not depend on the value, so that it needs no branch. */
+    private int countBefore(long[] firstCuts, long flip, long value) {
+        int low = 0;
+        for (int length = cutCount; length > 1; length -= length >>> 1) {
+            low += (length >>> 1) & below(firstCuts[low + (length >>> 1) - 1] ^ flip, value);
+        }
+        return low - below(firstCuts[low] ^ flip, value);
+    }
+
+    /** All ones if the first is less, else zero: the sign of the difference, mended where that overflows. */
+    private static int below(long first, long second) {
+        long difference = first - second;
+        return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> 63);
+    }
+
+    private int search(Vector[] keys, int row, int knownBefore) {
+        int low = knownBefore;
+        int high = cutCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (ordering.compare(cuts, middle, keys, row, 0, columnCount) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

@@ -1,0 +1,52 @@
+package reckon.operators;
+
+import java.util.Arrays;
+import reckon.columns.HashSlots;
+
+/** Counts how often it has met each hash. It takes about 40 bytes for each distinct one. */
+final class HashCounts {
+    private static final int PREFETCHED_ROWS = 256;
+
+    private final HashSlots slots = new HashSlots();
+    private long[] distinct = {};
+    private int[] counts = {};
+    private int size;
+
+    /** For each hash, how many equal ones came before it. */
+    int[] add(long[] hashes) {
+        slots.reserve((long) size + hashes.length);
+        if (size + hashes.length > distinct.length) {
+            distinct = Arrays.copyOf(distinct, (size + hashes.length) * 3 / 2);
+            counts = Arrays.copyOf(counts, distinct.length);
+        }
+        int[] earlier = new int[hashes.length];
+        for (int from = 0; from < hashes.length; from += PREFETCHED_ROWS) {
+            int to = Math.min(hashes.length, from + PREFETCHED_ROWS);
+            slots.prefetch(hashes, from, to);
+            for (int i = from; i < to; i++) {
+                earlier[i] = counts[entryOf(hashes[i])]++;
+            }
+        }
+        return earlier;
+    }
+
+    int size() {
+        return size;
+    }
+
+    long hash(int entry) {
+        return distinct[entry];
+    }
+
+    private int entryOf(long hash) {
+        int slot = slots.find(hash);
+        for (; slots.get(slot) != HashSlots.FREE; slot = slots.findAfter(hash, slot)) {
+            if (distinct[slots.get(slot)] == hash) {
+                return slots.get(slot);
+            }
+        }
+        slots.set(slot, hash, size);
+        distinct[size] = hash;
+        return size++;
+    }
+}

@@ -1,0 +1,71 @@
+package reckon.operators;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.columns.Batch;
+import reckon.columns.Batches;
+import reckon.columns.Canonical;
+import reckon.columns.Values;
+import reckon.columns.Vector;
+import reckon.plan.Column;
+import reckon.plan.SortKey;
+
+/**
+ * An order of rows. After its own columns come the raw bits of those in which equal values can differ, so that arrival
+ * never decides between 0.0 and -0.0.
+ */
+final class Ordering {
+    private final Canonical canonical;
+    private final int[] rawPositions;
+    private final boolean[] descending;
+    private final boolean[] nullsFirst;
+
+    Ordering(List<SortKey> order, List<Column> layout) {
+        List<Column> columns = order.stream().map(SortKey::column).toList();
+        List<Column> raw = columns.stream()
+                .filter(column -> Canonical.hidesDifferences(column.type()))
+                .toList();
+        canonical = new Canonical(columns, layout);
+        rawPositions = Batches.positions(raw, layout);
+        descending = new boolean[order.size() + raw.size()];
+        nullsFirst = new boolean[descending.length];
+        for (int i = 0; i < order.size(); i++) {
+            descending[i] = order.get(i).descending();
+            nullsFirst[i] = order.get(i).nullsFirst();
+        }
+    }
+
+    /** By the keys, then the order, then the ties. */
+    static Ordering of(List<Column> keys, List<SortKey> orderBy, List<Column> ties, List<Column> layout) {
+        List<SortKey> order = new ArrayList<>();
+        keys.forEach(key -> order.add(SortKey.ascending(key)));
+        order.addAll(orderBy);
+        ties.forEach(tie -> order.add(SortKey.ascending(tie)));
+        return new Ordering(order, layout);
+    }
+
+    /** What the other methods compare: one vector for each column of the order. */
+    Vector[] keysOf(Batch batch) {
+        List<Vector> raw = Batches.pick(batch, rawPositions).vectors();
+        return Batches.extend(canonical.of(batch), raw).vectors().toArray(Vector[]::new);
+    }
+
+    boolean isDescending(int column) {
+        return descending[column];
+    }
+
+    boolean hasNullsFirst(int column) {
+        return nullsFirst[column];
+    }
+
+    int compare(Vector[] left, int leftRow, Vector[] right, int rightRow, int fromColumn, int toColumn) {
+        for (int column = fromColumn; column < toColumn; column++) {
+            int order = Values.compare(left[column], leftRow, right[column], rightRow);
+            if (order != 0) {
+                boolean byNull = left[column].isNull(leftRow) || right[column].isNull(rightRow);
+                return (byNull ? nullsFirst[column] : descending[column]) ? -order : order;
+            }
+        }
+        return 0;
+    }
+}
