@@ -1,0 +1,90 @@
+package reckon.input;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+import reckon.plan.Type;
+import reckon.sql.Databases;
+
+/** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
+final class Database implements AutoCloseable {
+    private final List<Path> folders;
+    private @Nullable DuckDBConnection connection;
+
+    Database(List<Path> folders) {
+        this.folders = folders;
+    }
+
+    /** Every row of the result as text, with the empty text for NULL. */
+    List<List<String>> rows(String sql) {
+        try (Connection own = connect();
+                Statement statement = own.createStatement()) {
+            List<List<String>> rows = new ArrayList<>();
+            if (statement.execute(sql)) {
+                try (ResultSet result = statement.getResultSet()) {
+                    while (result.next()) {
+                        rows.add(row(result));
+                    }
+                }
+            }
+            return rows;
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    private static List<String> row(ResultSet result) throws SQLException {
+        List<String> row = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+            String text = result.getString(column);
+            row.add(text == null ? "" : text);
+        }
+        return row;
+    }
+
+    String text(String expression) {
+        return rows("SELECT CAST(" + expression + " AS VARCHAR)").getFirst().getFirst();
+    }
+
+    Type type(String text) {
+        String name = text("typeof(CAST(NULL AS " + text + "))").replace(" WITH TIME ZONE", "TZ");
+        if (name.endsWith("[]")) {
+            return Type.listOf(type(name.substring(0, name.length() - 2)));
+        }
+        String[] parts = name.split("[(,)]");
+        return parts[0].equals("DECIMAL")
+                ? Type.decimal(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]))
+                : Type.of(Type.Kind.valueOf(name));
+    }
+
+    private static ReckonException failure(SQLException e) {
+        return new ReckonException(ReckonException.Kind.DATA, String.valueOf(e.getMessage()), e);
+    }
+
+    private synchronized Connection connect() throws SQLException {
+        if (connection == null) {
+            connection = Databases.open(Databases.Settings.reading(folders)).unwrap(DuckDBConnection.class);
+        }
+        return connection.duplicate();
+    }
+
+    /** Queries that are running go on, since each has a connection of its own. */
+    @Override
+    public synchronized void close() {
+        try {
+            if (connection != null) {
+                connection.close();
+                connection = null;
+            }
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+}

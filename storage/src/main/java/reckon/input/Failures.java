@@ -1,0 +1,55 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.TRANSIENT;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.function.Supplier;
+import reckon.parquet.MalformedParquetException;
+import reckon.plan.ReckonException;
+
+/** The one place that names the file in a failure, and decides whether another attempt could do better. */
+final class Failures {
+    /** A file is no longer the one that was listed or pinned. */
+    static final class Changed extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Changed(String how) {
+            super(how);
+        }
+    }
+
+    private Failures() {}
+
+    static <T> T reading(String path, Supplier<T> action) {
+        try {
+            return action.get();
+        } catch (RuntimeException e) {
+            throw of(path, 1, e);
+        }
+    }
+
+    /** @param copies on how many machines the file lies */
+    static RuntimeException of(String path, int copies, RuntimeException failure) {
+        ReckonException.Kind ofThisCopy = copies > 1 ? TRANSIENT : DATA;
+        String cause = String.valueOf(failure.getMessage());
+        return switch (failure) {
+            case Changed _ -> new ReckonException(DATA, path + " has changed since the run began: " + cause + ".");
+            case MalformedParquetException _ ->
+                new ReckonException(DATA, path + " is not a readable Parquet file: " + cause + ".", failure);
+            case UncheckedIOException io
+            when io.getCause() instanceof NoSuchFileException ->
+                new ReckonException(ofThisCopy, path + " is missing.", failure);
+            case UncheckedIOException io
+            when io.getCause() instanceof AccessDeniedException ->
+                new ReckonException(ofThisCopy, "Cannot read " + path + ": permission denied.", failure);
+            case UncheckedIOException io ->
+                new ReckonException(TRANSIENT, "Cannot read " + path + ": " + io.getCause(), failure);
+            case ReckonException known
+            when !cause.startsWith(path) -> new ReckonException(known.kind(), path + ": " + cause, failure);
+            default -> failure;
+        };
+    }
+}

@@ -1,0 +1,15 @@
+package reckon.input;
+
+import reckon.columns.Vector;
+
+/** The rows of one split, a window at a time. A column is decoded only at the rows that are asked for. */
+interface FileRows extends AutoCloseable {
+    /** Moves on to the next window, and returns its rows: about {@code maxRows} at most, and 0 at the end. */
+    int advance(int maxRows);
+
+    /** A wanted column at some ascending rows of the window. Each is read at most once a window. */
+    Vector read(int column, int[] rows, int count);
+
+    @Override
+    default void close() {}
+}

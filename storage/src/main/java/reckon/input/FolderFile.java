@@ -1,0 +1,87 @@
+package reckon.input;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import reckon.parquet.ByteRange;
+
+/** A file of a folder. It is read rather than mapped, since a mapped file that shrinks crashes native code. */
+final class FolderFile implements OpenFile {
+    private final Path path;
+    private final Store.Entry entry;
+    private final FileChannel channel;
+    private final long modifiedMillis;
+
+    FolderFile(Path path, Store.Entry entry) throws IOException {
+        this.path = path;
+        this.entry = entry;
+        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+        modifiedMillis = attributes.lastModifiedTime().toMillis();
+        if (attributes.size() != entry.bytes()) {
+            throw new Failures.Changed("it has " + attributes.size() + " bytes instead of " + entry.bytes());
+        }
+        if (modifiedMillis > entry.modifiedMillis()) {
+            throw new Failures.Changed("it was written at " + attributes.lastModifiedTime());
+        }
+        channel = FileChannel.open(path);
+    }
+
+    @Override
+    public long size() {
+        return entry.bytes();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+        try {
+            for (long at = offset; target.hasRemaining(); ) {
+                int read = channel.read(target, at);
+                if (read < 0) {
+                    throw new Failures.Changed("it was cut short while it was read");
+                }
+                at += read;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public boolean isVersioned() {
+        return false;
+    }
+
+    @Override
+    public void expect(List<ByteRange> ranges) {}
+
+    @Override
+    public Path localPath(List<ByteRange> ranges) {
+        return path;
+    }
+
+    @Override
+    public void checkUnchanged() {
+        try {
+            BasicFileAttributes now = Files.readAttributes(path, BasicFileAttributes.class);
+            if (now.size() != entry.bytes() || now.lastModifiedTime().toMillis() != modifiedMillis) {
+                throw new Failures.Changed("it was written while it was read");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

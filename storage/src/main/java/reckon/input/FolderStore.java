@@ -1,0 +1,118 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.ReckonException;
+
+/** A local or mounted folder. Links are followed as long as they stay inside it. */
+final class FolderStore implements Store {
+    private final Path root;
+
+    FolderStore(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    @Override
+    public List<Entry> list(List<Glob> globs) {
+        SortedMap<String, Entry> found = new TreeMap<>();
+        try {
+            for (Glob glob : globs) {
+                if (Files.exists(root.resolve(glob.prefix()))) {
+                    visit(confined(glob.prefix()), glob.prefix(), glob, found);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return List.copyOf(found.values());
+    }
+
+    private void visit(Path location, String path, Glob glob, SortedMap<String, Entry> found) throws IOException {
+        boolean matches = glob.matches(path);
+        if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
+            return;
+        }
+        BasicFileAttributes attributes;
+        try {
+            attributes = Files.readAttributes(location, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        } catch (NoSuchFileException removedSinceTheListing) {
+            return;
+        }
+        if (attributes.isSymbolicLink()) {
+            // A link to a folder above it would be followed for ever.
+            if (matches || Files.isDirectory(location)) {
+                Path target = confined(path);
+                if (!isOnTheWay(target, path)) {
+                    visit(target, path, glob, found);
+                }
+            }
+        } else if (attributes.isRegularFile() && matches) {
+            found.put(
+                    path,
+                    new Entry(
+                            path,
+                            attributes.size(),
+                            attributes.lastModifiedTime().toMillis(),
+                            ""));
+        } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
+                for (Path child : children) {
+                    visit(child, (path.isEmpty() ? "" : path + "/") + child.getFileName(), glob, found);
+                }
+            }
+        }
+    }
+
+    private boolean isOnTheWay(Path target, String path) throws IOException {
+        for (Path above = root.resolve(path).getParent();
+                above != null && above.startsWith(root);
+                above = above.getParent()) {
+            if (above.toRealPath().equals(target)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Path confined(String path) throws IOException {
+        Path real = root.resolve(path).toRealPath();
+        if (!real.startsWith(root.toRealPath())) {
+            throw new ReckonException(USAGE, path + " is a link to a place outside the run's input, " + root + ".");
+        }
+        return real;
+    }
+
+    @Override
+    public OpenFile open(Entry entry) {
+        try {
+            return new FolderFile(confined(entry.path()), entry);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public List<Path> folders() {
+        try {
+            return List.of(Files.exists(root) ? root.toRealPath() : root, Scratch.FOLDER);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public int parallelism() {
+        return 8;
+    }
+}

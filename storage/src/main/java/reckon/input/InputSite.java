@@ -1,0 +1,31 @@
+package reckon.input;
+
+import java.util.List;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+
+/** A place that holds input files. Requests and replies are plain records, so it can be on another machine. */
+public interface InputSite {
+    /** Describes the files that match. Having none is no error, since another site may have them. */
+    Survey survey(SurveyRequest request);
+
+    Sample sample(SampleRequest request);
+
+    /** @param root a folder or an {@code s3://} address */
+    record SurveyRequest(String root, SourceSpec spec) {}
+
+    /** @param files sorted by path */
+    record Survey(List<SurveyedFile> files, List<Layout> layouts) {
+        public static final Survey EMPTY = new Survey(List.of(), List.of());
+    }
+
+    /** @param layout an index into the survey's layouts, since most files share theirs */
+    record SurveyedFile(
+            String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {}
+
+    /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields. */
+    record SampleRequest(String root, Pin pin, List<Source.Field> fields, int piece, int rows) {}
+
+    /** @param parquet a whole Parquet file */
+    record Sample(byte[] parquet) {}
+}

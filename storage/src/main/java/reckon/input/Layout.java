@@ -1,0 +1,43 @@
+package reckon.input;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import reckon.plan.Type;
+
+/**
+ * The columns of some files, in their order there, and how those files are read.
+ *
+ * @param options arguments for DuckDB's reader, as constant SQL
+ */
+public record Layout(List<Field> fields, SortedMap<String, String> options) {
+    /**
+     * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
+     * @param bytes an estimate over all of these files
+     */
+    public record Field(String name, Type type, int votes, long bytes) {}
+
+    /** As in DuckDB, names match whatever their case. */
+    static String keyOf(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    /** The position of a column, or -1. */
+    int positionOf(String name) {
+        String key = keyOf(name);
+        for (int position = 0; position < fields.size(); position++) {
+            if (keyOf(fields.get(position).name()).equals(key)) {
+                return position;
+            }
+        }
+        return -1;
+    }
+
+    /** The options, ready to follow a reader's first argument. */
+    String arguments() {
+        StringBuilder sql = new StringBuilder(", hive_partitioning = false");
+        options.forEach(
+                (name, value) -> sql.append(", ").append(name).append(" = ").append(value));
+        return sql.toString();
+    }
+}

@@ -1,0 +1,82 @@
+package reckon.input;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Function;
+import reckon.sql.Sql;
+
+/** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
+public final class LocalSite implements InputSite, AutoCloseable {
+    private static final int MAX_DATABASES = 4;
+
+    private final Function<String, Store> stores;
+    private final SequencedMap<List<Path>, Database> databases = new LinkedHashMap<>();
+
+    public LocalSite() {
+        this(Store::at);
+    }
+
+    LocalSite(Function<String, Store> stores) {
+        this.stores = stores;
+    }
+
+    @Override
+    public Survey survey(SurveyRequest request) {
+        Store store = stores.apply(request.root());
+        List<Glob> globs = Glob.allOf(request.spec());
+        List<Store.Entry> entries;
+        try {
+            entries = store.list(globs);
+        } catch (UncheckedIOException e) {
+            throw Failures.of(globs + " under " + request.root(), 1, e);
+        }
+        Database database = databaseFor(store);
+        ReadOptions options = new ReadOptions(request.spec(), database);
+        return switch (request.spec().format()) {
+            case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
+            case CSV ->
+                throw new reckon.plan.ReckonException(
+                        reckon.plan.ReckonException.Kind.USAGE, "read_csv is not supported yet.");
+        };
+    }
+
+    @Override
+    public Sample sample(SampleRequest request) {
+        Store store = stores.apply(request.root());
+        Path target = Scratch.newPath(".parquet");
+        return Failures.reading(request.pin().file().path(), () -> {
+            try (OpenFile file = store.open(request.pin().entry())) {
+                databaseFor(store)
+                        .rows("COPY (" + Sampling.query(request, file) + ") TO " + Sql.literal(target.toString())
+                                + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)");
+                return new Sample(Files.readAllBytes(target));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                Scratch.delete(target);
+            }
+        });
+    }
+
+    /** Each database is confined to one root, and starting one takes as long as a whole sample. */
+    private synchronized Database databaseFor(Store store) {
+        List<Path> folders = store.folders();
+        Database database = databases.computeIfAbsent(folders, Database::new);
+        databases.putLast(folders, database);
+        if (databases.size() > MAX_DATABASES) {
+            databases.pollFirstEntry().getValue().close();
+        }
+        return database;
+    }
+
+    @Override
+    public synchronized void close() {
+        databases.values().forEach(Database::close);
+        databases.clear();
+    }
+}

@@ -1,0 +1,24 @@
+package reckon.input;
+
+import java.nio.file.Path;
+import java.util.List;
+import reckon.parquet.ByteRange;
+import reckon.parquet.RandomAccess;
+
+/** An input file in use by one thread. */
+interface OpenFile extends RandomAccess, AutoCloseable {
+    /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
+    boolean isVersioned();
+
+    /** Starts to fetch ranges that will be read soon. Of those of earlier calls, only the last call's still matter. */
+    void expect(List<ByteRange> ranges);
+
+    /** A file for DuckDB that has at least these ranges, until this one is closed. */
+    Path localPath(List<ByteRange> ranges);
+
+    /** Throws if what was read so far may have come from another version. */
+    void checkUnchanged();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,83 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.parquet.Workspace;
+import reckon.plan.Column;
+import reckon.plan.Split;
+
+/** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
+final class OpenSplit implements FileRows {
+    private final List<Column> columns;
+    private final Queries queries;
+    private final OpenFile file;
+    private final FileRows stored;
+    private final int[] storedIndexes;
+    private final @Nullable String[] constantSql;
+    private final @Nullable Vector[] constants;
+
+    OpenSplit(Store store, Pin pin, Split split, List<Column> columns, Workspace workspace, Queries queries) {
+        this.columns = columns;
+        this.queries = queries;
+        storedIndexes = new int[columns.size()];
+        constantSql = new String[columns.size()];
+        constants = new Vector[columns.size()];
+        List<StoredColumn> wanted = new ArrayList<>();
+        // A file without rows adds nothing, whatever columns it has.
+        for (int i = 0; i < columns.size() && pin.file().rows() > 0; i++) {
+            Column column = columns.get(i);
+            constantSql[i] = pin.constantOf(column.name(), column.type());
+            if (constantSql[i] == null) {
+                storedIndexes[i] = wanted.size();
+                wanted.add(
+                        new StoredColumn(pin.positionOf(column.name(), column.type()), column.name(), column.type()));
+            }
+        }
+        file = store.open(pin.entry());
+        try {
+            stored = new ParquetPieces(pin, file).rows(split, wanted, workspace, queries);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public int advance(int maxRows) {
+        return stored.advance(maxRows);
+    }
+
+    @Override
+    public Vector read(int column, int[] rows, int count) {
+        String sql = constantSql[column];
+        if (sql == null) {
+            return stored.read(storedIndexes[column], rows, count);
+        }
+        Vector constant = constants[column];
+        if (constant == null) {
+            try (BatchStream value =
+                    queries.query("SELECT " + sql, List.of(columns.get(column).type()))) {
+                constant = Objects.requireNonNull(value.next()).vector(0);
+            }
+            constants[column] = constant;
+        }
+        return Vectors.repeat(constant, 0, count);
+    }
+
+    void checkUnchanged() {
+        file.checkUnchanged();
+    }
+
+    @Override
+    public void close() {
+        try (file) {
+            stored.close();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import reckon.plan.ReckonException;
+
+/** Blocking calls side by side. They enter native code, so they get platform threads. */
+final class Parallel {
+    private Parallel() {}
+
+    /** The results in the items' order. Of several failures, the first item's is thrown, whichever came first. */
+    static <T, R> List<R> map(List<T> items, int threads, Function<T, R> call) {
+        if (items.size() <= 1) {
+            return items.stream().map(call).toList();
+        }
+        ExecutorService pool = Executors.newFixedThreadPool(
+                Math.min(threads, items.size()),
+                Thread.ofPlatform().name("input-", 0).daemon().factory());
+        List<Future<R>> futures = new ArrayList<>();
+        try {
+            for (T item : items) {
+                Callable<R> task = () -> call.apply(item);
+                futures.add(pool.submit(task));
+            }
+            return futures.stream().map(Parallel::await).toList();
+        } finally {
+            futures.forEach(future -> future.cancel(false));
+            pool.close();
+        }
+    }
+
+    static <R> R await(Future<R> future) {
+        try {
+            return future.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ReckonException(ReckonException.Kind.TRANSIENT, "Interrupted while reading the input.", e);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.columns.Vector;
+import reckon.parquet.ByteRange;
+import reckon.parquet.ColumnReader;
+import reckon.parquet.Footer.RowGroup;
+import reckon.parquet.ParquetColumn;
+import reckon.parquet.Workspace;
+
+/** Rows that our own Parquet reader decodes, while the store fetches the next row group. */
+final class ParquetRows implements FileRows {
+    /** Keeps a window of very wide rows small. */
+    private static final long MAX_WINDOW_STORED_BYTES = 16 << 20;
+
+    private final OpenFile file;
+    private final List<RowGroup> groups;
+    private final List<ParquetColumn> columns;
+    private final Workspace workspace;
+    private final List<ColumnReader> readers = new ArrayList<>();
+    private int nextGroup;
+    private long groupRows;
+    private long maxWindowRows;
+    private long firstRow;
+    private long endRow;
+
+    ParquetRows(OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, Workspace workspace) {
+        this.file = file;
+        this.groups = groups;
+        this.columns = columns;
+        this.workspace = workspace;
+        expect(0);
+    }
+
+    static List<ByteRange> rangesOf(RowGroup group, List<ParquetColumn> columns) {
+        List<ByteRange> ranges = new ArrayList<>();
+        for (ParquetColumn column : columns) {
+            ranges.addAll(group.ranges(column));
+        }
+        return ranges;
+    }
+
+    @Override
+    public int advance(int maxRows) {
+        while (endRow == groupRows) {
+            if (nextGroup == groups.size()) {
+                return 0;
+            }
+            start(groups.get(nextGroup++));
+            expect(nextGroup);
+        }
+        firstRow = endRow;
+        endRow = Math.min(groupRows, firstRow + Math.min(maxRows, maxWindowRows));
+        return (int) (endRow - firstRow);
+    }
+
+    private void start(RowGroup group) {
+        readers.clear();
+        for (ParquetColumn column : columns) {
+            readers.add(new ColumnReader(file, group, column, workspace));
+        }
+        long bytes = 1;
+        for (ByteRange range : rangesOf(group, columns)) {
+            bytes += range.length();
+        }
+        groupRows = group.rows();
+        maxWindowRows = (long) Math.max(1, (double) groupRows * MAX_WINDOW_STORED_BYTES / bytes);
+        endRow = 0;
+    }
+
+    private void expect(int group) {
+        if (group < groups.size()) {
+            file.expect(rangesOf(groups.get(group), columns));
+        }
+    }
+
+    @Override
+    public Vector read(int column, int[] rows, int count) {
+        return readers.get(column).read(firstRow, endRow, rows, count);
+    }
+}

@@ -1,0 +1,79 @@
+package reckon.input;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.Json;
+import reckon.plan.Source;
+import reckon.sql.Sql;
+
+/** Keeps what readers need in {@link Source#dialect}. A task decodes only what concerns its own files. */
+final class Pins {
+    private static final String FILES = "files";
+    private static final String LAYOUT = "layout.";
+    private static final String FILENAME = "filename";
+    private static final String HIVE = "hive";
+    private static final String UNION = "union_by_name";
+    private static final int RADIX = 36;
+    private static final int LAYOUT_DIGITS = 4;
+    private static final int TIME_DIGITS = 9;
+
+    private final Source source;
+    private final Map<Integer, Layout> layouts = new HashMap<>();
+
+    Pins(Source source) {
+        this.source = source;
+    }
+
+    static SortedMap<String, String> dialectOf(List<AgreedFile> files, ReadOptions options, boolean hive) {
+        SortedMap<String, String> dialect = new TreeMap<>();
+        Map<Layout, Integer> numbers = new HashMap<>();
+        StringBuilder index = new StringBuilder();
+        for (AgreedFile file : files) {
+            Integer number = numbers.get(file.layout());
+            if (number == null) {
+                number = numbers.size();
+                numbers.put(file.layout(), number);
+                dialect.put(LAYOUT + number, Json.TEXT.writeValueAsString(file.layout()));
+            }
+            index.append(digits(number, LAYOUT_DIGITS)).append(digits(file.modifiedMillis(), TIME_DIGITS));
+        }
+        dialect.put(FILES, index.toString());
+        options.filenameColumn().ifPresent(name -> dialect.put(FILENAME, name));
+        dialect.put(HIVE, Boolean.toString(hive));
+        dialect.put(UNION, Boolean.toString(options.unionByName()));
+        return dialect;
+    }
+
+    Pin get(int file) {
+        Source.PinnedFile pinned = source.files().get(file);
+        int start = file * (LAYOUT_DIGITS + TIME_DIGITS);
+        int time = start + LAYOUT_DIGITS;
+        Layout layout = layouts.computeIfAbsent(
+                Integer.parseInt(entry(FILES), start, time, RADIX),
+                number -> Json.TEXT.readValue(entry(LAYOUT + number), Layout.class));
+        SortedMap<String, String> constants = new TreeMap<>();
+        if (Boolean.parseBoolean(entry(HIVE))) {
+            HivePartitions.valuesOf(pinned.path()).forEach((name, value) -> constants.put(Layout.keyOf(name), value));
+        }
+        if (source.dialect().containsKey(FILENAME)) {
+            String prefix = source.spec().published() ? "published/" : "";
+            constants.put(Layout.keyOf(entry(FILENAME)), Sql.literal(prefix + pinned.path()));
+        }
+        long modifiedMillis = Long.parseLong(entry(FILES), time, time + TIME_DIGITS, RADIX);
+        return new Pin(
+                source.spec().format(), pinned, modifiedMillis, layout, constants, Boolean.parseBoolean(entry(UNION)));
+    }
+
+    private String entry(String key) {
+        return Objects.requireNonNull(source.dialect().get(key), "the source was not pinned by a Catalog");
+    }
+
+    private static String digits(long value, int count) {
+        String digits = Long.toString(Math.clamp(value, 0, Math.powExact((long) RADIX, count) - 1), RADIX);
+        return "0".repeat(count - digits.length()) + digits;
+    }
+}

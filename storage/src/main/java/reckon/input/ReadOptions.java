@@ -1,0 +1,130 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.SourceSpec.Format;
+import reckon.sql.Sql;
+
+/** The named arguments of a reader, under their usual names. Those that we cannot honour are refused here. */
+final class ReadOptions {
+    private static final Set<String> OF_THE_SOURCE =
+            Set.of("filename", "hive_partitioning", "hive_types", "hive_types_autocast", "union_by_name");
+    private static final Set<String> OF_PARQUET = Set.of("binary_as_string");
+    private static final Set<String> OF_CSV = Set.of(
+            "all_varchar",
+            "allow_quoted_nulls",
+            "auto_detect",
+            "auto_type_candidates",
+            "buffer_size",
+            "columns",
+            "comment",
+            "compression",
+            "dateformat",
+            "decimal_separator",
+            "delim",
+            "encoding",
+            "escape",
+            "force_not_null",
+            "header",
+            "max_line_size",
+            "names",
+            "new_line",
+            "normalize_names",
+            "null_padding",
+            "nullstr",
+            "quote",
+            "sample_size",
+            "skip",
+            "strict_mode",
+            "thousands",
+            "timestampformat",
+            "types");
+    /** They tune DuckDB, and change no result. */
+    private static final Set<String> WITHOUT_EFFECT = Set.of("parallel", "files_to_sniff", "explicit_cardinality");
+
+    private static final Map<String, String> ALIASES = Map.of(
+            "sep", "delim",
+            "separator", "delim",
+            "delimiter", "delim",
+            "null", "nullstr",
+            "date_format", "dateformat",
+            "timestamp_format", "timestampformat",
+            "maximum_line_size", "max_line_size",
+            "column_types", "types",
+            "dtypes", "types",
+            "column_names", "names");
+
+    private final SortedMap<String, String> values = new TreeMap<>();
+    private final Database database;
+
+    ReadOptions(SourceSpec spec, Database database) {
+        this.database = database;
+        Set<String> ofTheFormat = spec.format() == Format.CSV ? OF_CSV : OF_PARQUET;
+        spec.options().forEach((given, value) -> {
+            String name = ALIASES.getOrDefault(given, given);
+            if (OF_THE_SOURCE.contains(name)
+                    || ofTheFormat.contains(name)
+                    || (spec.published() && name.equals("columns"))) {
+                values.put(name, value);
+            } else if (!WITHOUT_EFFECT.contains(name) && !(name.equals("ignore_errors") && !isTrue(value))) {
+                String reader = spec.format() == Format.CSV ? "read_csv" : "read_parquet";
+                throw new ReckonException(USAGE, "The option " + given + " of " + reader + " is not supported.");
+            }
+        });
+    }
+
+    boolean has(String name) {
+        return values.containsKey(name);
+    }
+
+    boolean flag(String name, boolean otherwise) {
+        String value = values.get(name);
+        return value == null ? otherwise : isTrue(value);
+    }
+
+    private boolean isTrue(String value) {
+        return Boolean.parseBoolean(database.text("CAST(" + value + " AS BOOLEAN)"));
+    }
+
+    boolean unionByName() {
+        return flag("union_by_name", false);
+    }
+
+    Optional<String> filenameColumn() {
+        String value = values.get("filename");
+        if (value != null && database.text("typeof(" + value + ")").equals("VARCHAR")) {
+            return Optional.of(database.text(value));
+        }
+        return flag("filename", false) ? Optional.of("filename") : Optional.empty();
+    }
+
+    /** An option like {@code {id: 'BIGINT'}}, or nothing if it was not given. */
+    List<Source.Field> fields(String name) {
+        List<Source.Field> fields = new ArrayList<>();
+        String value = values.get(name);
+        if (value != null) {
+            for (List<String> member : database.rows("DESCRIBE SELECT unnest(" + value + ")")) {
+                String type = database.text("(" + value + ")[" + Sql.literal(member.getFirst()) + "]");
+                fields.add(new Source.Field(member.getFirst(), database.type(type), 0));
+            }
+        }
+        return fields;
+    }
+
+    /** Those that concern the reading of a single file, as constant SQL. */
+    SortedMap<String, String> ofOneFile(Format format) {
+        SortedMap<String, String> options = new TreeMap<>(values);
+        options.keySet().retainAll(format == Format.CSV ? OF_CSV : OF_PARQUET);
+        return options;
+    }
+}

@@ -1,0 +1,77 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.input.InputSite.SampleRequest;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.sql.Sql;
+
+/** A sample is the start of a few pieces, evenly spaced by rows. Reading further into a piece costs all before it. */
+final class Sampling {
+    static final int PLACES = 8;
+
+    private static final int ROWS = 16_384;
+    private static final int MAX_WHOLE_FILES = 32;
+
+    private record Place(int file, int piece) {}
+
+    private Sampling() {}
+
+    static List<SampleRequest> requests(String root, Source source) {
+        boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;
+        List<Place> places = whole ? everyFile(source) : spread(source);
+        Pins pins = new Pins(source);
+        int rows = whole ? ROWS : ROWS / Math.max(1, places.size());
+        return places.stream()
+                .map(place -> new SampleRequest(root, pins.get(place.file()), source.fields(), place.piece(), rows))
+                .toList();
+    }
+
+    private static List<Place> everyFile(Source source) {
+        List<Place> places = new ArrayList<>();
+        for (int file = 0; file < source.files().size(); file++) {
+            if (source.files().get(file).rows() > 0) {
+                places.add(new Place(file, 0));
+            }
+        }
+        return places;
+    }
+
+    private static List<Place> spread(Source source) {
+        List<Place> places = new ArrayList<>();
+        long total = source.rows();
+        long before = 0;
+        int file = 0;
+        for (int place = 0; place < PLACES && total > 0; place++) {
+            long row = (2L * place + 1) * total / (2 * PLACES);
+            while (before + source.files().get(file).rows() <= row) {
+                before += source.files().get(file++).rows();
+            }
+            PinnedFile pinned = source.files().get(file);
+            places.add(new Place(file, (int) ((row - before) * pinned.pieces() / pinned.rows())));
+        }
+        return places.stream().distinct().toList();
+    }
+
+    static String query(SampleRequest request, OpenFile file) {
+        Pin pin = request.pin();
+        String rows = new ParquetPieces(pin, file).firstRows(request.piece(), request.rows());
+        return "SELECT "
+                + Sql.commas(request.fields(), field -> valueOf(pin, field) + " AS " + Sql.identifier(field.name()))
+                + " FROM " + rows + " LIMIT " + request.rows();
+    }
+
+    private static String valueOf(Pin pin, Source.Field field) {
+        String value;
+        try {
+            String constant = pin.constantOf(field.name(), field.type());
+            value = constant == null ? "#" + (pin.positionOf(field.name(), field.type()) + 1) : constant;
+        } catch (ReckonException refused) {
+            // Only a scan of this column may fail the run, and there may be none.
+            value = "NULL";
+        }
+        return "TRY_CAST(" + value + " AS " + field.type().sql() + ")";
+    }
+}

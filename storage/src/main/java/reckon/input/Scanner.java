@@ -1,0 +1,135 @@
+package reckon.input;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.columns.RowFilter;
+import reckon.parquet.Workspace;
+import reckon.plan.Column;
+import reckon.plan.Source;
+import reckon.plan.Split;
+
+/** Reads a task's splits in their order, and gives the rows that pass every filter. */
+public final class Scanner implements BatchStream {
+    /** Windows grow as the filters prove selective, so that about this many rows pass. */
+    private static final int BATCH_ROWS = 1 << 14;
+
+    private final Store store;
+    private final Source source;
+    private final Pins pins;
+    private final List<Split> splits;
+    private final Selection selection;
+    private final Queries queries;
+    private final Workspace workspace = new Workspace();
+    private int position;
+    private @Nullable OpenSplit current;
+    /** Opened early, so that its first bytes are on their way while the current split is decoded. */
+    private @Nullable OpenSplit following;
+
+    private long inputRows;
+    private long passedRows;
+
+    Scanner(Store store, Source source, List<Split> splits, Selection selection, Queries queries) {
+        this.store = store;
+        this.source = source;
+        this.splits = splits;
+        this.selection = selection;
+        this.queries = queries;
+        pins = new Pins(source);
+    }
+
+    /**
+     * @param root the run's input, or its warehouse for a published source
+     * @param columns fields of the source, by name; the filters may read others too
+     * @param queries must be allowed to read {@link #readableFolders}
+     */
+    public static Scanner open(
+            String root,
+            Source source,
+            List<Split> splits,
+            List<Column> columns,
+            List<RowFilter> filters,
+            Queries queries) {
+        return new Scanner(Store.at(root), source, splits, new Selection(columns, filters), queries);
+    }
+
+    /** Where the files lie that a scan of this root may leave to DuckDB. Samples lie there too. */
+    public static List<Path> readableFolders(String root) {
+        return Store.at(root).folders();
+    }
+
+    /** The rows read so far, before any filter. */
+    public long inputRows() {
+        return inputRows;
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        while (position < splits.size()) {
+            if (current == null) {
+                current = following == null ? openSplit(position) : following;
+                following = null;
+                following = position + 1 < splits.size() ? openSplit(position + 1) : null;
+            }
+            try {
+                Batch batch = nextOf(current);
+                if (batch != null) {
+                    return batch;
+                }
+            } catch (RuntimeException e) {
+                throw failure(position, e);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Batch nextOf(OpenSplit split) {
+        int rows;
+        Batch batch;
+        try {
+            rows = split.advance(windowRows());
+            batch = rows == 0 ? null : selection.apply(split, rows);
+        } finally {
+            // If the file was rewritten under us, that is the cause of any other failure.
+            split.checkUnchanged();
+        }
+        inputRows += rows;
+        passedRows += batch == null ? 0 : batch.rows();
+        if (rows == 0) {
+            current = null;
+            split.close();
+            position++;
+        }
+        return batch;
+    }
+
+    private int windowRows() {
+        return Math.clamp(BATCH_ROWS * inputRows / (passedRows + 1), BATCH_ROWS, Selection.MAX_WINDOW_ROWS);
+    }
+
+    private OpenSplit openSplit(int index) {
+        Split split = splits.get(index);
+        try {
+            return new OpenSplit(store, pins.get(split.file()), split, selection.columns(), workspace, queries);
+        } catch (RuntimeException e) {
+            throw failure(index, e);
+        }
+    }
+
+    private RuntimeException failure(int index, RuntimeException cause) {
+        Source.PinnedFile file = source.files().get(splits.get(index).file());
+        return Failures.of(file.path(), file.holders().size(), cause);
+    }
+
+    @Override
+    public void close() {
+        try (OpenSplit _ = current;
+                OpenSplit _ = following) {
+            current = null;
+            following = null;
+        }
+    }
+}

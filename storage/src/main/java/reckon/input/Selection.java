@@ -1,0 +1,95 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.RowFilter;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.plan.Column;
+
+/** Applies a scan's filters to a window one after the other. Each column is read as late, and so as thinly, as it can. */
+final class Selection {
+    static final int MAX_WINDOW_ROWS = 1 << 17;
+
+    private static final int[] ALL_ROWS = IntStream.range(0, MAX_WINDOW_ROWS).toArray();
+
+    private final List<RowFilter> filters;
+    private final List<Column> columns = new ArrayList<>();
+    private final int[] outputs;
+    private final List<int[]> filterInputs = new ArrayList<>();
+    private int[] passing = new int[0];
+
+    Selection(List<Column> outputs, List<RowFilter> filters) {
+        this.filters = filters;
+        filters.forEach(filter -> filterInputs.add(register(filter.columns())));
+        this.outputs = register(outputs);
+    }
+
+    private int[] register(List<Column> wanted) {
+        wanted.stream()
+                .distinct()
+                .filter(column -> !columns.contains(column))
+                .toList()
+                .forEach(columns::add);
+        return wanted.stream().mapToInt(columns::indexOf).toArray();
+    }
+
+    /** What it reads, in the order in which it first does. */
+    List<Column> columns() {
+        return columns;
+    }
+
+    /** The passing rows of the current window, or null if there are none. */
+    @Nullable
+    Batch apply(FileRows window, int windowRows) {
+        @Nullable Vector[] vectors = new Vector[columns.size()];
+        int[] rows = windowRows <= MAX_WINDOW_ROWS
+                ? ALL_ROWS
+                : IntStream.range(0, windowRows).toArray();
+        int count = windowRows;
+        if (passing.length < count && !filters.isEmpty()) {
+            passing = new int[count];
+        }
+        for (int filter = 0; filter < filters.size(); filter++) {
+            int passed =
+                    filters.get(filter).select(read(window, filterInputs.get(filter), vectors, rows, count), passing);
+            if (passed == 0) {
+                return null;
+            }
+            if (passed < count) {
+                rows = narrow(vectors, rows, passed);
+                count = passed;
+            }
+        }
+        return read(window, outputs, vectors, rows, count);
+    }
+
+    private int[] narrow(@Nullable Vector[] vectors, int[] rows, int passed) {
+        for (int column = 0; column < vectors.length; column++) {
+            Vector vector = vectors[column];
+            vectors[column] = vector == null ? null : Vectors.gather(vector, passing, passed);
+        }
+        int[] narrowed = Arrays.copyOf(passing, passed);
+        for (int i = 0; i < passed; i++) {
+            narrowed[i] = rows[narrowed[i]];
+        }
+        return narrowed;
+    }
+
+    private static Batch read(FileRows window, int[] wanted, @Nullable Vector[] vectors, int[] rows, int count) {
+        List<Vector> batch = new ArrayList<>(wanted.length);
+        for (int column : wanted) {
+            Vector vector = vectors[column];
+            if (vector == null) {
+                vector = window.read(column, rows, count);
+                vectors[column] = vector;
+            }
+            batch.add(vector);
+        }
+        return new Batch(count, batch);
+    }
+}

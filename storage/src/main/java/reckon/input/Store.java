@@ -1,0 +1,29 @@
+package reckon.input;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/** The files under one root. I/O errors are thrown unchecked, and {@link Failures} names the file. */
+interface Store {
+    /**
+     * @param path relative to the root
+     * @param version what the store guarantees to change with the content; empty if it has no such thing
+     */
+    record Entry(String path, long bytes, long modifiedMillis, String version) {}
+
+    static Store at(String root) {
+        return new FolderStore(Path.of(root));
+    }
+
+    /** The files that match any of the globs, each once, sorted by path. */
+    List<Entry> list(List<Glob> globs);
+
+    /** Throws {@link Failures.Changed}, here or at a read, if the file is no longer the entry's. */
+    OpenFile open(Entry entry);
+
+    /** The folders that DuckDB must be allowed to read for {@link OpenFile#localPath}. */
+    List<Path> folders();
+
+    /** How many files it pays to survey at once. */
+    int parallelism();
+}

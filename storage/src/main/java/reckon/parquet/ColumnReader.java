@@ -1,0 +1,174 @@
+package reckon.parquet;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector;
+import reckon.parquet.ParquetColumn.Flat;
+import reckon.parquet.ParquetColumn.Stored;
+import reckon.plan.Type;
+
+/** Reads one flat column of one row group, forwards, at the rows that are asked for. */
+public final class ColumnReader {
+    private final String name;
+    private final Flat column;
+    private final long groupRows;
+    private final Workspace workspace;
+    private final PageReader pages;
+    private final Values values;
+
+    private byte @Nullable [] dictionaryBuffer;
+    private byte @Nullable [] pageBuffer;
+    private long pageStartRow;
+    private long pageEndRow;
+    /** Null if every row of the page has a value. */
+    private @Nullable Presence presence;
+    /** Null if the page's values are PLAIN. */
+    private @Nullable Runs codes;
+
+    /** The column must be one that it {@link #canRead}. */
+    public ColumnReader(RandomAccess file, Footer.RowGroup group, ParquetColumn source, Workspace workspace) {
+        name = source.name();
+        column = Objects.requireNonNull(source.flat());
+        groupRows = group.rows();
+        this.workspace = workspace;
+        pages = new PageReader(file, group.chunks().get(source.firstLeaf()), workspace);
+        values = column.stored() == Stored.BYTES
+                ? new ByteValues(column.type().kind() == Type.Kind.VARCHAR)
+                : new FixedValues(column, workspace);
+    }
+
+    public static boolean canRead(Footer.RowGroup group, ParquetColumn source) {
+        return source.flat() != null
+                && Codecs.supports(group.chunks().get(source.firstLeaf()).codec());
+    }
+
+    /**
+     * The values at {@code firstRow + rows[i]}, which ascend.
+     *
+     * @param endRow lies beyond them, and no later call asks for a row before it
+     */
+    public Vector read(long firstRow, long endRow, int[] rows, int count) {
+        try {
+            Vector vector = gather(firstRow, rows, count);
+            if (pageEndRow <= endRow) {
+                releasePage();
+            }
+            if (endRow == groupRows && dictionaryBuffer != null) {
+                workspace.giveBack(dictionaryBuffer);
+                dictionaryBuffer = null;
+            }
+            return vector;
+        } catch (MalformedParquetException | IndexOutOfBoundsException | ArithmeticException e) {
+            throw new MalformedParquetException("in column " + name + ", " + e.getMessage(), e);
+        }
+    }
+
+    private Vector gather(long firstRow, int[] rows, int count) {
+        values.start(count);
+        int[] indexes = workspace.indexes(count);
+        boolean[] nulls = null;
+        int present = 0;
+        for (int done = 0; done < count; ) {
+            seek(firstRow + rows[done]);
+            int found =
+                    Arrays.binarySearch(rows, done, count, (int) Math.min(Integer.MAX_VALUE, pageEndRow - firstRow));
+            int inPage = (found < 0 ? ~found : found) - done;
+            shift(rows, done, inPage, (int) (firstRow - pageStartRow), indexes);
+            int withValue = inPage;
+            if (presence != null) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                withValue = presence.toValueIndexes(indexes, inPage, nulls, done);
+            }
+            if (codes != null) {
+                values.addCoded(codes, indexes, withValue);
+            } else {
+                values.addPlain(indexes, withValue);
+            }
+            present += withValue;
+            done += inPage;
+        }
+        return values.finish(count, present == count ? null : nulls);
+    }
+
+    private static void shift(int[] rows, int from, int count, int distance, int[] target) {
+        for (int i = 0; i < count; i++) {
+            target[i] = rows[from + i] + distance;
+        }
+    }
+
+    private void seek(long row) {
+        while (pageEndRow <= row) {
+            releasePage();
+            PageHeader header = pages.nextHeader();
+            if (header.type == PageHeader.DICTIONARY) {
+                loadDictionary(header);
+            } else if (header.type == PageHeader.DATA || header.type == PageHeader.DATA_V2) {
+                pageStartRow = pageEndRow;
+                pageEndRow += header.values;
+                if (pageEndRow > groupRows) {
+                    throw new MalformedParquetException("the pages have more rows than their row group");
+                }
+                if (pageEndRow > row) {
+                    loadPage(header);
+                }
+            }
+        }
+    }
+
+    private void loadDictionary(PageHeader header) {
+        if (dictionaryBuffer != null || column.stored() == Stored.BIT) {
+            throw new MalformedParquetException("a dictionary page is out of place");
+        }
+        ByteCursor page = pages.body(header);
+        dictionaryBuffer = page.bytes;
+        values.setDictionary(page, header.values);
+    }
+
+    private void loadPage(PageHeader header) {
+        ByteCursor page = pages.body(header);
+        pageBuffer = page.bytes;
+        presence = readLevels(header, page);
+        int count = presence == null ? header.values : presence.valuesBefore(header.values);
+        codes = null;
+        if (count == 0) {
+            codes = new Runs(page, 0);
+        } else if (column.stored() == Stored.BIT) {
+            codes = booleans(header.encoding, page, count);
+        } else if (header.encoding == PageHeader.RLE_DICTIONARY || header.encoding == PageHeader.PLAIN_DICTIONARY) {
+            codes = new Runs(page, page.unsignedByte());
+        } else if (header.encoding == PageHeader.PLAIN) {
+            values.setPlain(page, count);
+        } else {
+            values.setPlain(RareEncodings.toPlain(header.encoding, page, count, column.width()), count);
+        }
+    }
+
+    private @Nullable Presence readLevels(PageHeader header, ByteCursor page) {
+        if (!column.optional()) {
+            page.take(header.definitionBytes);
+            return null;
+        }
+        if (header.levelEncoding != PageHeader.RLE) {
+            throw new MalformedParquetException("NULLs have the unsupported encoding " + header.levelEncoding);
+        }
+        int bytes = header.type == PageHeader.DATA ? page.littleEndianInt() : header.definitionBytes;
+        Runs levels = new Runs(page.slice(bytes), 1);
+        return levels.startsWithOnes(header.values) ? null : new Presence(levels.toBitmap(header.values));
+    }
+
+    private static Runs booleans(int encoding, ByteCursor page, int count) {
+        return switch (encoding) {
+            case PageHeader.PLAIN -> Runs.ofBits(page, count);
+            case PageHeader.RLE -> new Runs(page.slice(page.littleEndianInt()), 1);
+            default -> throw new MalformedParquetException("booleans have the unsupported encoding " + encoding);
+        };
+    }
+
+    private void releasePage() {
+        if (pageBuffer != null) {
+            workspace.giveBack(pageBuffer);
+            pageBuffer = null;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package reckon.parquet;
+
+import static reckon.parquet.ByteCursor.intAt;
+import static reckon.parquet.ByteCursor.longAt;
+
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector;
+import reckon.parquet.ParquetColumn.Flat;
+import reckon.parquet.ParquetColumn.Stored;
+
+/** Numbers, times and booleans. A dictionary is never decoded: its page is read at the codes as a PLAIN page is. */
+final class FixedValues implements Values {
+    private static final long[] NONE = {};
+    private static final byte[] NO_BYTES = {};
+    private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+    private static final long MICROSECONDS_A_DAY = 86_400_000_000L;
+
+    private final Stored stored;
+    private final int width;
+    private final boolean wide;
+    private final Workspace workspace;
+    private byte[] dictionary = NO_BYTES;
+    private int dictionarySize;
+    private byte[] page = NO_BYTES;
+    private int pageStart;
+    private long[] low = NONE;
+    private long[] high = NONE;
+    private int added;
+
+    FixedValues(Flat column, Workspace workspace) {
+        stored = column.stored();
+        width = column.width();
+        wide = column.type().width() > 18;
+        this.workspace = workspace;
+    }
+
+    @Override
+    public void setDictionary(ByteCursor words, int size) {
+        words.take((long) size * width);
+        dictionary = words.bytes;
+        dictionarySize = size;
+    }
+
+    @Override
+    public void setPlain(ByteCursor values, int count) {
+        page = values.bytes;
+        pageStart = values.take((long) count * width);
+    }
+
+    @Override
+    public void start(int rows) {
+        low = new long[rows];
+        high = wide ? new long[rows] : NONE;
+        added = 0;
+    }
+
+    @Override
+    public void addPlain(int[] indexes, int count) {
+        add(page, pageStart, indexes, count);
+    }
+
+    @Override
+    public void addCoded(Runs runs, int[] indexes, int count) {
+        int[] codes = workspace.codes(count);
+        runs.gather(indexes, count, codes, 0);
+        Values.checkCodes(codes, 0, count, stored == Stored.BIT ? 2 : dictionarySize);
+        add(dictionary, 0, codes, count);
+    }
+
+    private void add(byte[] bytes, int start, int[] indexes, int count) {
+        switch (stored) {
+            case BIT -> addBits(indexes, count);
+            case INT32 -> addInts(bytes, start, indexes, count, -1L);
+            case UINT32 -> addInts(bytes, start, indexes, count, 0xffffffffL);
+            case INT64 -> addLongs(bytes, start, indexes, count);
+            case BIG_ENDIAN -> addBigEndian(bytes, start, indexes, count);
+            case FLOAT, MILLISECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, count);
+        }
+        added += count;
+    }
+
+    private void addBits(int[] bits, int count) {
+        for (int i = 0; i < count; i++) {
+            low[added + i] = bits[i];
+        }
+    }
+
+    private void addInts(byte[] bytes, int start, int[] indexes, int count, long mask) {
+        for (int i = 0; i < count; i++) {
+            low[added + i] = intAt(bytes, start + indexes[i] * Integer.BYTES) & mask;
+        }
+    }
+
+    private void addLongs(byte[] bytes, int start, int[] indexes, int count) {
+        for (int i = 0; i < count; i++) {
+            low[added + i] = longAt(bytes, start + indexes[i] * Long.BYTES);
+        }
+    }
+
+    private void addBigEndian(byte[] bytes, int start, int[] indexes, int count) {
+        for (int i = 0; i < count; i++) {
+            int at = start + indexes[i] * width;
+            long first = Long.reverseBytes(longAt(bytes, at));
+            low[added + i] = width <= 8 ? first >> ((8 - width) * 8) : Long.reverseBytes(longAt(bytes, at + width - 8));
+            if (wide) {
+                high[added + i] = first >> (width <= 8 ? 63 : (16 - width) * 8);
+            }
+        }
+    }
+
+    private void addConverted(byte[] bytes, int start, int[] indexes, int count) {
+        for (int i = 0; i < count; i++) {
+            int at = start + indexes[i] * width;
+            if (stored == Stored.FLOAT) {
+                low[added + i] = Double.doubleToRawLongBits(Float.intBitsToFloat(intAt(bytes, at)));
+            } else if (stored == Stored.INT96) {
+                long days = intAt(bytes, at + Long.BYTES) - JULIAN_DAY_OF_1970;
+                low[added + i] = Math.multiplyExact(days, MICROSECONDS_A_DAY) + longAt(bytes, at) / 1000;
+            } else {
+                long milliseconds = longAt(bytes, at);
+                boolean infinite = milliseconds == Long.MAX_VALUE || milliseconds == -Long.MAX_VALUE;
+                low[added + i] = infinite ? milliseconds : Math.multiplyExact(milliseconds, 1000);
+            }
+        }
+    }
+
+    @Override
+    public Vector finish(int rows, boolean @Nullable [] nulls) {
+        if (nulls != null) {
+            spread(low, nulls);
+            if (wide) {
+                spread(high, nulls);
+            }
+        }
+        return wide ? new Vector.Wides(low, high, nulls) : new Vector.Longs(low, nulls);
+    }
+
+    private void spread(long[] values, boolean[] nulls) {
+        int from = added;
+        for (int row = nulls.length - 1; row >= from; row--) {
+            values[row] = nulls[row] ? 0 : values[--from];
+        }
+    }
+}

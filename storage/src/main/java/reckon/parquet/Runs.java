@@ -1,0 +1,113 @@
+package reckon.parquet;
+
+/** Parquet's hybrid of repeated and bit-packed runs, unpacked only at the positions that are asked for. */
+final class Runs {
+    private final ByteCursor input;
+    private final int bits;
+    private int runStart;
+    private int runEnd;
+    private boolean packed;
+    /** The repeated value, or the offset of the packed ones. */
+    private int run;
+
+    Runs(ByteCursor input, int bits) {
+        if (bits > Integer.SIZE) {
+            throw new MalformedParquetException("dictionary codes have " + bits + " bits");
+        }
+        this.input = input;
+        this.bits = bits;
+    }
+
+    /** PLAIN booleans, which are one packed run without a header. */
+    static Runs ofBits(ByteCursor input, int count) {
+        Runs runs = new Runs(input, 1);
+        runs.packed = true;
+        runs.runEnd = count;
+        runs.run = input.take((count + 7L) / 8);
+        return runs;
+    }
+
+    /** Positions ascend, also from one call to the next. */
+    void gather(int[] positions, int count, int[] target, int offset) {
+        int done = 0;
+        while (done < count) {
+            while (positions[done] >= runEnd) {
+                nextRun();
+            }
+            done = packed
+                    ? unpack(positions, done, count, target, offset)
+                    : repeat(positions, done, count, target, offset);
+        }
+    }
+
+    private int unpack(int[] positions, int from, int count, int[] target, int offset) {
+        byte[] bytes = input.bytes;
+        long width = bits;
+        long mask = (1L << width) - 1;
+        long origin = run * 8L - runStart * width;
+        int end = runEnd;
+        int i = from;
+        for (; i < count && positions[i] < end; i++) {
+            long bit = origin + positions[i] * width;
+            target[offset + i] = (int) ((ByteCursor.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+        }
+        return i;
+    }
+
+    private int repeat(int[] positions, int from, int count, int[] target, int offset) {
+        int i = from;
+        for (; i < count && positions[i] < runEnd; i++) {
+            target[offset + i] = run;
+        }
+        return i;
+    }
+
+    /** For levels of one bit: whether the first {@code count} are all 1, as one run. It consumes nothing. */
+    boolean startsWithOnes(int count) {
+        while (runEnd == 0) {
+            nextRun();
+        }
+        return !packed && run == 1 && runEnd >= count;
+    }
+
+    /** For levels of one bit: the first {@code count} as a bitmap. Bits beyond them may be set. */
+    long[] toBitmap(int count) {
+        long[] bitmap = new long[count / Long.SIZE + 2];
+        while (true) {
+            int end = Math.min(runEnd, count);
+            if (packed || run != 0) {
+                copyBits(bitmap, end);
+            }
+            if (end == count) {
+                return bitmap;
+            }
+            nextRun();
+        }
+    }
+
+    private void copyBits(long[] bitmap, int end) {
+        for (int at = runStart; at < end; at += Long.SIZE) {
+            long word = packed ? ByteCursor.longAt(input.bytes, run + ((at - runStart) >>> 3)) : -1;
+            word &= -1L >>> Math.max(0, Long.SIZE - (end - at));
+            bitmap[at >>> 6] |= word << at;
+            bitmap[(at >>> 6) + 1] |= word >>> 1 >>> ~at;
+        }
+    }
+
+    private void nextRun() {
+        long header = input.varint() & 0xffffffffL;
+        long length = header >>> 1;
+        packed = (header & 1) != 0;
+        if (packed) {
+            // A writer may leave out the padding of its last run.
+            long bytes = Math.min(length * bits, input.end - input.position);
+            length = bytes == length * bits ? length * 8 : bytes * 8 / bits;
+            run = input.take(bytes);
+        } else {
+            int bytes = (bits + 7) >>> 3;
+            run = (int) (ByteCursor.longAt(input.bytes, input.take(bytes)) & ((1L << (bytes * 8)) - 1));
+        }
+        runStart = runEnd;
+        runEnd = (int) Math.min(Integer.MAX_VALUE, runStart + length);
+    }
+}

@@ -1,0 +1,225 @@
+package reckon.parquet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import reckon.parquet.ParquetColumn.Flat;
+import reckon.parquet.ParquetColumn.Stored;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+
+/** Gives the common flat columns the types that DuckDB gives them, and leaves every other column to it. */
+final class SchemaParser {
+    private static final int ABSENT = -1;
+
+    private static final int BOOLEAN = 0;
+    private static final int INT32 = 1;
+    private static final int INT64 = 2;
+    private static final int INT96 = 3;
+    private static final int FLOAT = 4;
+    private static final int DOUBLE = 5;
+    private static final int BYTE_ARRAY = 6;
+    private static final int FIXED_LEN_BYTE_ARRAY = 7;
+
+    private static final int OPTIONAL = 1;
+    private static final int REPEATED = 2;
+
+    private static final int UTF8 = 0;
+    private static final int DECIMAL = 5;
+    private static final int DATE = 6;
+    private static final int TIMESTAMP_MILLIS = 9;
+    private static final int TIMESTAMP_MICROS = 10;
+    private static final int UINT_8 = 11;
+    private static final int UINT_16 = 12;
+    private static final int UINT_32 = 13;
+    private static final int UINT_64 = 14;
+    private static final int INT_8 = 15;
+    private static final int INT_16 = 16;
+    private static final int INT_32 = 17;
+    private static final int INT_64 = 18;
+
+    private static final int LOGICAL_STRING = 1;
+    private static final int LOGICAL_DECIMAL = 5;
+    private static final int LOGICAL_DATE = 6;
+    private static final int LOGICAL_TIMESTAMP = 8;
+    private static final int LOGICAL_INTEGER = 10;
+
+    private static final int MILLIS = 1;
+    private static final int MICROS = 2;
+    private static final int NANOS = 3;
+
+    private String name = "";
+    private int physical = ABSENT;
+    private int width;
+    private int repetition;
+    private int children;
+    private int converted = ABSENT;
+    private int scale;
+    private int precision;
+    private int logical = ABSENT;
+    private boolean utc;
+    private int unit;
+
+    static List<ParquetColumn> parse(Thrift thrift) {
+        int elementsLeft = thrift.list() - 1;
+        int count = new SchemaParser(thrift).children;
+        List<ParquetColumn> columns = new ArrayList<>();
+        int firstLeaf = 0;
+        while (columns.size() < count) {
+            int start = thrift.position;
+            SchemaParser top = new SchemaParser(thrift);
+            int leaves = top.children == 0 ? 1 : 0;
+            elementsLeft--;
+            for (long pending = top.children; pending > 0; elementsLeft--) {
+                int children = new SchemaParser(thrift).children;
+                pending += children - 1L;
+                leaves += children == 0 ? 1 : 0;
+            }
+            CRC32C signature = new CRC32C();
+            signature.update(thrift.bytes, start, thrift.position - start);
+            columns.add(new ParquetColumn(top.name, firstLeaf, leaves, top.flat(), signature.getValue()));
+            firstLeaf += leaves;
+        }
+        if (elementsLeft != 0) {
+            throw new MalformedParquetException("its schema is not a tree");
+        }
+        return columns;
+    }
+
+    private SchemaParser(Thrift thrift) {
+        for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
+            switch (id) {
+                case 1 -> physical = thrift.integer();
+                case 2 -> width = thrift.integer();
+                case 3 -> repetition = thrift.integer();
+                case 4 -> name = thrift.string();
+                case 5 -> children = thrift.integer();
+                case 6 -> converted = thrift.integer();
+                case 7 -> scale = thrift.integer();
+                case 8 -> precision = thrift.integer();
+                case 10 -> readLogicalType(thrift);
+                default -> thrift.skip();
+            }
+        }
+    }
+
+    private void readLogicalType(Thrift thrift) {
+        for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
+            logical = id;
+            if (id == LOGICAL_TIMESTAMP) {
+                readTimestamp(thrift);
+            } else {
+                thrift.skip();
+            }
+        }
+    }
+
+    private void readTimestamp(Thrift thrift) {
+        for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
+            switch (id) {
+                case 1 -> utc = thrift.bool();
+                case 2 -> {
+                    for (int member = thrift.field(0); member != 0; member = thrift.field(member)) {
+                        unit = member;
+                        thrift.skip();
+                    }
+                }
+                default -> thrift.skip();
+            }
+        }
+    }
+
+    private @Nullable Flat flat() {
+        if (children != 0 || repetition == REPEATED) {
+            return null;
+        }
+        return switch (logical) {
+            case ABSENT -> converted == ABSENT ? bare() : annotated();
+            case LOGICAL_TIMESTAMP -> physical == INT64 ? timestamp() : null;
+            case LOGICAL_STRING, LOGICAL_DECIMAL, LOGICAL_DATE, LOGICAL_INTEGER -> annotated();
+            default -> null;
+        };
+    }
+
+    private @Nullable Flat bare() {
+        return switch (physical) {
+            case BOOLEAN -> as(Kind.BOOLEAN, Stored.BIT);
+            case INT32 -> as(Kind.INTEGER, Stored.INT32);
+            case INT64 -> as(Kind.BIGINT, Stored.INT64);
+            case INT96 -> as(Kind.TIMESTAMP, Stored.INT96);
+            case FLOAT -> as(Kind.FLOAT, Stored.FLOAT);
+            case DOUBLE -> as(Kind.DOUBLE, Stored.INT64);
+            case BYTE_ARRAY -> as(Kind.BLOB, Stored.BYTES);
+            default -> null;
+        };
+    }
+
+    private @Nullable Flat annotated() {
+        if (converted == DECIMAL) {
+            return decimal();
+        }
+        return switch (physical) {
+            case INT32 ->
+                switch (converted) {
+                    case DATE -> as(Kind.DATE, Stored.INT32);
+                    case INT_8 -> as(Kind.TINYINT, Stored.INT32);
+                    case INT_16 -> as(Kind.SMALLINT, Stored.INT32);
+                    case INT_32 -> as(Kind.INTEGER, Stored.INT32);
+                    case UINT_8 -> as(Kind.UTINYINT, Stored.UINT32);
+                    case UINT_16 -> as(Kind.USMALLINT, Stored.UINT32);
+                    case UINT_32 -> as(Kind.UINTEGER, Stored.UINT32);
+                    default -> null;
+                };
+            case INT64 ->
+                switch (converted) {
+                    case INT_64 -> as(Kind.BIGINT, Stored.INT64);
+                    case UINT_64 -> as(Kind.UBIGINT, Stored.INT64);
+                    case TIMESTAMP_MILLIS -> as(Kind.TIMESTAMP, Stored.MILLISECONDS);
+                    case TIMESTAMP_MICROS -> as(Kind.TIMESTAMP, Stored.INT64);
+                    default -> null;
+                };
+            case BYTE_ARRAY -> converted == UTF8 ? as(Kind.VARCHAR, Stored.BYTES) : null;
+            default -> null;
+        };
+    }
+
+    private @Nullable Flat timestamp() {
+        Kind kind = utc ? Kind.TIMESTAMPTZ : Kind.TIMESTAMP;
+        return switch (unit) {
+            case MILLIS -> as(kind, Stored.MILLISECONDS);
+            case MICROS -> as(kind, Stored.INT64);
+            case NANOS -> utc ? null : as(Kind.TIMESTAMP_NS, Stored.INT64);
+            default -> null;
+        };
+    }
+
+    private @Nullable Flat decimal() {
+        if (precision < 1 || precision > 38 || scale < 0 || scale > precision) {
+            return null;
+        }
+        Type type = Type.decimal(precision, scale);
+        return switch (physical) {
+            case INT32 -> precision <= 9 ? as(type, Stored.INT32) : null;
+            case INT64 -> precision <= 18 ? as(type, Stored.INT64) : null;
+            case FIXED_LEN_BYTE_ARRAY ->
+                width >= 1 && width <= (precision <= 18 ? 8 : 16) ? as(type, Stored.BIG_ENDIAN) : null;
+            default -> null;
+        };
+    }
+
+    private Flat as(Kind kind, Stored stored) {
+        return as(Type.of(kind), stored);
+    }
+
+    private Flat as(Type type, Stored stored) {
+        int bytes = switch (stored) {
+            case BIT, BYTES -> 0;
+            case INT32, UINT32, FLOAT -> Integer.BYTES;
+            case INT64, MILLISECONDS -> Long.BYTES;
+            case INT96 -> Long.BYTES + Integer.BYTES;
+            case BIG_ENDIAN -> width;
+        };
+        return new Flat(type, stored, bytes, repetition == OPTIONAL);
+    }
+}

@@ -1,0 +1,32 @@
+package reckon.parquet;
+
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector;
+
+/** Builds one column's vectors from the values of its pages. NULLs are left out until {@link #finish}. */
+sealed interface Values permits FixedValues, ByteValues {
+    /** The page stays untouched until the column chunk ends. */
+    void setDictionary(ByteCursor page, int size);
+
+    /** The page holds {@code count} values in PLAIN encoding. */
+    void setPlain(ByteCursor page, int count);
+
+    void start(int rows);
+
+    /** Indexes ascend within a page, also from one call to the next. */
+    void addPlain(int[] indexes, int count);
+
+    void addCoded(Runs codes, int[] indexes, int count);
+
+    Vector finish(int rows, boolean @Nullable [] nulls);
+
+    static void checkCodes(int[] codes, int from, int to, int dictionarySize) {
+        int signs = 0;
+        for (int i = from; i < to; i++) {
+            signs |= codes[i] | (dictionarySize - 1 - codes[i]);
+        }
+        if (signs < 0) {
+            throw new MalformedParquetException("a code lies outside its dictionary");
+        }
+    }
+}
