@@ -65,7 +65,7 @@ public final class Canonical {
     private static Longs map(Longs vector, int rows, LongUnaryOperator recode) {
         long[] values = new long[rows];
         for (int i = 0; i < rows; i++) {
-            values[i] = recode.applyAsLong(vector.values()[i]);
+            values[i] = vector.isNull(i) ? 0 : recode.applyAsLong(vector.values()[i]);
         }
         return new Longs(values, vector.nulls());
     }
@@ -83,7 +83,7 @@ public final class Canonical {
     }
 
     private static Wides ofUnsigned(Wides vector, int rows) {
-        Longs high = map(new Longs(vector.high(), null), rows, value -> value ^ Long.MIN_VALUE);
+        Longs high = map(new Longs(vector.high(), vector.nulls()), rows, value -> value ^ Long.MIN_VALUE);
         return new Wides(vector.low(), high.values(), vector.nulls());
     }
 

@@ -1,0 +1,179 @@
+package reckon.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reckon.columns.Batch;
+import reckon.columns.Batches;
+import reckon.columns.Domain;
+import reckon.columns.RecordingPorts;
+import reckon.columns.Router;
+import reckon.columns.RowFilters;
+import reckon.columns.Rows;
+import reckon.columns.Table;
+import reckon.columns.Vector;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.ReckonException;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.TaskReport.Drawn;
+import reckon.plan.Type;
+import reckon.plan.WindowCall;
+
+class StreamingOperatorsTest {
+    private static final String SEEDS = "reckon.operators.BlockingOperatorsTest#seeds";
+    private static final Column SERIES = new Column(1, "series", Type.VARCHAR);
+    private static final Column NUMBER = new Column(2, "number", Type.BIGINT);
+    private static final Column RESULT = new Column(9, "invoice_no", Type.BIGINT);
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void aRangeIsTheCountOfCutsThatDuckDbRanksNoLater(int seed) {
+        Table table = Table.awkward(seed);
+        List<SortKey> order = BlockingOperatorsTest.order(table, 0);
+        List<List<Object>> ranked = table.expected(
+                new Rel.Window(table.rel(), List.of(), order, List.of(), List.of(WindowCall.of(RESULT, "rank"))));
+        List<List<Object>> cuts = ranked.subList(0, Math.min(ranked.size(), table.random.nextInt(20)));
+        Batch cutRows = Rows.batch(
+                table.types().subList(1, 1 + order.size()),
+                cuts.stream().map(row -> row.subList(1, 1 + order.size())).toList(),
+                table.random);
+        AssignRange ranges = new AssignRange(
+                new Rel.AssignRange(table.rel(), order, table.rel(), RESULT), Batches.stream(List.of(cutRows)));
+
+        List<List<Object>> expected = new ArrayList<>();
+        for (List<Object> row : ranked) {
+            expected.add(new ArrayList<>(row.subList(0, row.size() - 1)));
+            expected.getLast()
+                    .add(cuts.stream()
+                            .filter(cut -> (Long) cut.getLast() <= (Long) row.getLast())
+                            .count());
+        }
+        assertThat(run(ranges::apply, table.batches())).isEqualTo(expected);
+    }
+
+    @Test
+    void numberingContinuesEachSeries() {
+        Numbering numbering = numbering(Map.of("B", 41L, "unused", 7L));
+        assertThat(run(numbering::apply, List.of(draws(draw("B", 2L), draw("A", 1L)), draws(draw("B", 1L)))))
+                .isEqualTo(List.of(List.of("B", 2L, 43L), List.of("A", 1L, 1L), List.of("B", 1L, 42L)));
+        assertThat(numbering.drawn())
+                .containsExactly(
+                        new Drawn(5, "A", 1, 1, 1, Drawn.digestOf(1)),
+                        new Drawn(5, "B", 2, 1, 2, Drawn.digestOf(1) + Drawn.digestOf(2)));
+    }
+
+    @Test
+    void numberingFailsOnNullsAndOverflow() {
+        Map.of(
+                        "its series is NULL",
+                        draw(null, 1L),
+                        "of series 'A' is NULL",
+                        draw("A", null),
+                        "largest BIGINT",
+                        draw("A", 1L))
+                .forEach((cause, row) -> assertThatThrownBy(
+                                () -> numbering(Map.of("A", Long.MAX_VALUE)).apply(draws(row)))
+                        .hasMessageContainingAll("invoice_no", cause)
+                        .isInstanceOfSatisfying(
+                                ReckonException.class, e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.DATA)));
+    }
+
+    @Test
+    void aSampleIsTheSameInAnyOrderAndTakesItsShareOfEqualRows() {
+        Table table = new Table(new Random(1), List.of(Domain.spread(1000)), 50_000);
+        table.rows().forEach(row -> row.set(0, 0L));
+        table.rows().subList(0, 20_000).forEach(row -> row.set(1, 12_345L));
+        Rel.Sample rel = new Rel.Sample(table.rel(), 0.05);
+        List<List<Object>> taken = run(new Sample(rel)::apply, table.batches());
+        Collections.shuffle(table.rows(), table.random);
+
+        assertThat(Rows.counted(run(new Sample(rel)::apply, table.batches()))).isEqualTo(Rows.counted(taken));
+        assertThat(taken.size()).isBetween(2300, 2700);
+        assertThat(Rows.counted(taken).get(List.of(0L, 12_345L))).isBetween(900L, 1100L);
+        assertThat(run(new Sample(new Rel.Sample(table.rel(), 1))::apply, table.batches()))
+                .isEqualTo(table.rows());
+    }
+
+    @ParameterizedTest
+    @MethodSource(SEEDS)
+    void aSievePassesEveryKeyThatItMet(int seed) {
+        Table table = Table.awkward(seed);
+        List<Column> keys = table.columns().subList(1, 3);
+        Sieve sieve = new Sieve(keys, Batches.stream(slices(table.columns(), keys, table.batches(), 1 + seed % 7)));
+        assertThat(run(batch -> RowFilters.apply(sieve, table.columns(), batch), table.batches()))
+                .isEqualTo(table.rows());
+    }
+
+    @Test
+    void aSieveIsSizedByDistinctKeysAndPassesFewOthers() {
+        List<Column> keys = List.of(NUMBER);
+        List<Batch> slices = slices(keys, keys, Collections.nCopies(3, numbers(0, 100_000)), 16);
+        Sieve sieve = new Sieve(keys, Batches.stream(slices));
+        assertThat(sieve.sizeInBytes()).isBetween(150_000L, 151_000L);
+        assertThat(sieve.select(numbers(100_000, 200_000), new int[100_000])).isLessThan(1400);
+    }
+
+    @Test
+    void aSieveRefusesASummaryThatWouldLoseRows() {
+        List<Column> keys = List.of(NUMBER);
+        List<Batch> slices = slices(keys, keys, List.of(numbers(0, 100)), 3);
+        assertThatThrownBy(() -> new Sieve(keys, Batches.stream(slices.subList(0, 2))))
+                .hasMessageContaining("2 of its 3");
+
+        SieveBits unpartitioned = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, keys), keys, RESULT), 0, 3);
+        unpartitioned.add(numbers(0, 100));
+        assertThatThrownBy(unpartitioned::finish).hasMessageContaining("not partitioned");
+    }
+
+    /** Last task first. */
+    private static List<Batch> slices(List<Column> columns, List<Column> keys, List<Batch> rows, int tasks) {
+        RecordingPorts ports = new RecordingPorts(tasks);
+        Edge edge = new Edge(0, 0, columns, new Edge.Routing.Hash(keys), tasks, Edge.Mode.STREAM, 0, 0);
+        Router router = new Router(edge, 0, ports, 1 << 20);
+        rows.forEach(router::add);
+        router.finish();
+        List<Batch> slices = new ArrayList<>();
+        for (int task = 0; task < tasks; task++) {
+            SieveBits bits = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, columns), keys, RESULT), task, tasks);
+            ports.batches(task).forEach(bits::add);
+            slices.addFirst(bits.finish());
+        }
+        return slices;
+    }
+
+    private static Batch numbers(int from, int to) {
+        return new Batch(
+                to - from, List.of(new Vector.Longs(LongStream.range(from, to).toArray(), null)));
+    }
+
+    private static Numbering numbering(Map<String, Long> lastNumbers) {
+        Rel input = new Rel.Receive(0, List.of(SERIES, NUMBER));
+        return new Numbering(new Rel.Numbering(input, 5, SERIES, NUMBER, RESULT), new TreeMap<>(lastNumbers));
+    }
+
+    private static List<Object> draw(String series, Long ordinal) {
+        return Arrays.asList(series, ordinal);
+    }
+
+    private static Batch draws(List<?>... rows) {
+        return Rows.batch(List.of(Type.VARCHAR, Type.BIGINT), List.of(rows), new Random(rows.length));
+    }
+
+    private static List<List<Object>> run(UnaryOperator<Batch> operator, List<Batch> input) {
+        return Rows.of(Batches.stream(input.stream().map(operator).toList()));
+    }
+}
