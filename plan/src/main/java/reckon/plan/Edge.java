@@ -24,6 +24,15 @@ public record Edge(
 
         /** One partition, read by every consumer task. */
         record Broadcast() implements Routing {}
+
+        /** The columns that decide where a row goes. */
+        default List<Column> columns() {
+            return switch (this) {
+                case Hash hash -> hash.keys();
+                case Direct direct -> List.of(direct.partition());
+                case Forward _, Broadcast _ -> List.of();
+            };
+        }
     }
 
     public enum Mode {

@@ -16,7 +16,14 @@ public enum Rule {
     SIMPLIFY_JOINS("Turns subquery tests into semi and anti joins, and outer joins into inner ones"),
     ORDER_JOINS("Orders joins by cost, and holds the smaller side in memory"),
     NARROW_ROWS("Evaluates early the expressions that make rows smaller"),
-    SIEVE_JOINS("Drops rows that cannot match a selective join before they are sent");
+    SIEVE_JOINS("Drops rows that cannot match a selective join before they are sent"),
+    SEAL_KEYED_STEPS("A keyed dedup or window waits for its own producers, and needs no agreement"),
+    REUSE_PARTITIONING("Partitions once, by the coarsest key that also serves later steps"),
+    COMBINE_EARLY("Aggregates, dedups and limits in part before rows are sent"),
+    BROADCAST_JOINS("Sends a small side to every worker, so that the large side stays where it is"),
+    SPREAD_HOT_JOIN_KEYS("Joins the rows of a hot key where they are, instead of in one task"),
+    BATCH_AGREEMENTS("Independent agreements of one level share a round"),
+    SKIP_DETERMINED_ROUNDS("Does not wait for a round whose values are functions of the admitted input");
 
     private final String description;
 

@@ -1,0 +1,36 @@
+package reckon.planner;
+
+import java.util.List;
+import reckon.plan.StagePlan;
+import reckon.planner.rewrite.Rewritten;
+import reckon.planner.stage.EdgePrices;
+import reckon.planner.stage.OperatorClass;
+
+/**
+ * A plan, what it is expected to cost, and why it is as it is. Only {@link #plan} is needed to run it.
+ *
+ * @param waits the longest chain of stages that wait for all of their producers
+ * @param seconds from admission to publication, without faults
+ * @param shuffledBytes what is sent between workers, before compression
+ * @param prices indexed by edge
+ */
+public record Planned(
+        StagePlan plan,
+        int waits,
+        double seconds,
+        long shuffledBytes,
+        List<EdgePrices.Price> prices,
+        List<Operator> operators,
+        List<Rewritten.Note> notes) {
+    /**
+     * One operator of the rewritten pipeline.
+     *
+     * @param how where it runs and why, or empty for an operator that stays with its input
+     */
+    public record Operator(String step, String text, OperatorClass operatorClass, long rows, int tasks, String how) {}
+
+    /** The consensus rounds that a run waits for after admission, publication included. */
+    public int rounds() {
+        return plan.rounds().size() + 1;
+    }
+}

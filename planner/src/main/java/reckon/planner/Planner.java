@@ -1,0 +1,14 @@
+package reckon.planner;
+
+import reckon.plan.Pipeline;
+import reckon.planner.rewrite.Rewriter;
+import reckon.planner.stage.StagePlanner;
+
+/** Plans a pipeline. It does no I/O of its own, and the same arguments always give the same plan. */
+public final class Planner {
+    private Planner() {}
+
+    public static Planned plan(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+        return StagePlanner.plan(Rewriter.rewrite(pipeline, statistics, options), statistics, options);
+    }
+}

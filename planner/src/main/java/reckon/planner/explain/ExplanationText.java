@@ -1,0 +1,175 @@
+package reckon.planner.explain;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Lays an explanation out as tables of plain text. */
+final class ExplanationText {
+    private final Explanation chosen;
+    private final StringBuilder text = new StringBuilder();
+
+    ExplanationText(Explanation chosen) {
+        this.chosen = chosen;
+    }
+
+    String write() {
+        totals();
+        rewrites("Rewrites", true);
+        rewrites("Left as written", false);
+        operators();
+        rounds();
+        stages();
+        edges();
+        return text.toString();
+    }
+
+    private void totals() {
+        List<Explanation> plans = Stream.concat(Stream.ofNullable(chosen.naive()), Stream.of(chosen))
+                .toList();
+        List<List<String>> rows = new ArrayList<>();
+        if (plans.size() > 1) {
+            rows.add(List.of("", "naive", "chosen"));
+        }
+        rows.add(row("consensus rounds", plans, plan -> Integer.toString(plan.rounds())));
+        rows.add(row("waits", plans, plan -> Integer.toString(plan.waits())));
+        rows.add(row("stages", plans, plan -> Integer.toString(plan.stages().size())));
+        rows.add(row("tasks", plans, plan -> Integer.toString(plan.tasks())));
+        rows.add(row("shuffled", plans, plan -> bytes(plan.shuffledBytes())));
+        rows.add(row("time", plans, plan -> seconds(plan.seconds())));
+        section("Plan (rows, bytes and times are estimates)", rows);
+    }
+
+    private void rewrites(String title, boolean applied) {
+        section(
+                title,
+                chosen.rewrites().stream()
+                        .filter(note -> note.applied() == applied)
+                        .map(note -> List.of(note.step(), note.rule(), note.text()))
+                        .toList());
+    }
+
+    private void operators() {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("step", "operator", "class", "rows", "tasks", "how"));
+        String step = "";
+        for (Explanation.OperatorLine line : chosen.operators()) {
+            rows.add(List.of(
+                    line.step().equals(step) ? "" : line.step(),
+                    line.operator(),
+                    line.operatorClass(),
+                    count(line.rows()),
+                    Integer.toString(line.tasks()),
+                    line.how()));
+            step = line.step();
+        }
+        section("Operators (free streams, sealed waits for its own producers, agreed needs one value for all)", rows);
+    }
+
+    private void rounds() {
+        List<Explanation> plans = Stream.concat(Stream.ofNullable(chosen.naive()), Stream.of(chosen))
+                .toList();
+        List<List<String>> rows = new ArrayList<>();
+        if (plans.size() > 1) {
+            rows.add(List.of("", "naive", "chosen"));
+        }
+        int most = plans.stream().mapToInt(Explanation::rounds).max().orElseThrow();
+        IntStream.range(0, most)
+                .forEach(round -> rows.add(row(Integer.toString(round + 1), plans, plan -> items(plan, round))));
+        section("Rounds", rows);
+    }
+
+    private static String items(Explanation plan, int round) {
+        if (round < plan.agreements().size()) {
+            return String.join(
+                    ", ", plan.agreements().get(round).stream().distinct().toList());
+        }
+        return round == plan.agreements().size() ? "publish" : "";
+    }
+
+    private void stages() {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("stage", "tasks", "each", "does"));
+        chosen.stages()
+                .forEach(stage -> rows.add(List.of(
+                        Integer.toString(stage.id()),
+                        Integer.toString(stage.tasks()),
+                        seconds(stage.taskSeconds()),
+                        stage.name())));
+        section("Stages", rows);
+    }
+
+    private void edges() {
+        List<List<String>> rows = new ArrayList<>();
+        for (Explanation.EdgeLine edge : chosen.edges()) {
+            rows.add(List.of(
+                    edge.from() + " -> "
+                            + edge.to().stream().map(Object::toString).collect(Collectors.joining(", ")),
+                    edge.routing() + (edge.keys().isEmpty() ? "" : " by " + String.join(", ", edge.keys())),
+                    count(edge.rows()),
+                    bytes(edge.bytes()),
+                    seconds(edge.prices().stream()),
+                    seconds(edge.prices().keep()),
+                    seconds(edge.prices().durable()),
+                    edge.mode() + ": " + edge.reason()));
+        }
+        if (!rows.isEmpty()) {
+            rows.addFirst(List.of("stages", "routing", "rows", "bytes", "stream", "keep", "durable", "mode"));
+        }
+        section("Edges (with the time that each mode is expected to add)", rows);
+    }
+
+    private static List<String> row(String label, List<Explanation> plans, Function<Explanation, String> cell) {
+        return Stream.concat(Stream.of(label), plans.stream().map(cell)).toList();
+    }
+
+    private void section(String title, List<List<String>> rows) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        text.append(text.isEmpty() ? "" : "\n").append(title).append('\n');
+        int[] widths = IntStream.range(0, rows.getFirst().size())
+                .map(column -> rows.stream()
+                        .mapToInt(row -> row.get(column).length())
+                        .max()
+                        .orElseThrow())
+                .toArray();
+        for (List<String> row : rows) {
+            StringBuilder line = new StringBuilder();
+            for (int column = 0; column < widths.length; column++) {
+                line.append("  ")
+                        .append(row.get(column))
+                        .repeat(' ', widths[column] - row.get(column).length());
+            }
+            text.append(line.toString().stripTrailing()).append('\n');
+        }
+    }
+
+    private static String count(long rows) {
+        return scaled((double) rows, List.of("", "K", "M", "B", "T"));
+    }
+
+    private static String bytes(long bytes) {
+        return scaled((double) bytes, List.of(" B", " KB", " MB", " GB", " TB"));
+    }
+
+    private static String seconds(double seconds) {
+        if (seconds < 0.0001) {
+            return "<0.1 ms";
+        }
+        return seconds < 1 ? scaled(seconds * 1000, List.of(" ms")) : scaled(seconds, List.of(" s"));
+    }
+
+    /** With each unit a thousand times the one before. */
+    private static String scaled(double value, List<String> units) {
+        if (value >= 999.5 && units.size() > 1) {
+            return scaled(value / 1000, units.subList(1, units.size()));
+        }
+        return String.format(Locale.ROOT, value < 9.95 && value != Math.rint(value) ? "%.1f" : "%.0f", value)
+                + units.getFirst();
+    }
+}

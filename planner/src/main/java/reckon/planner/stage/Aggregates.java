@@ -1,0 +1,163 @@
+package reckon.planner.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import reckon.plan.AggregateCall;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.planner.Rule;
+
+/** Places aggregates: in part before the exchange where that pays, and distinct ones on all workers. */
+final class Aggregates {
+    /**
+     * A partial aggregate pays when a group has this many rows over all tasks. Evenly spread they would seldom meet,
+     * but real keys are clustered or skewed, and the partial result is also what keeps a hot key off one task.
+     */
+    private static final double LEAST_ROWS_PER_GROUP = 3;
+
+    private final Context context;
+    private final Graph graph;
+
+    Aggregates(Context context) {
+        this.context = context;
+        graph = context.graph();
+    }
+
+    Placed place(Rel.Aggregate aggregate, Rows input) {
+        List<Column> keys = aggregate.keys();
+        double groups = context.estimator().rows(aggregate);
+        String few = keys.isEmpty() ? "it has no keys" : "its input is small";
+        if (context.grouping().isGrouped(input, keys)) {
+            return Placed.after(input, input, whole(input, keys, aggregate.calls(), groups), few);
+        }
+        int partitions = context.exchanges().partitions(input);
+        boolean hot = keys.isEmpty() || context.grouping().isHot(aggregate.input(), keys, partitions);
+        if (context.allows(Rule.COMBINE_EARLY) && (hot || groups * LEAST_ROWS_PER_GROUP <= input.count())) {
+            Optional<List<SplitCall>> split = split(aggregate.calls());
+            if (split.isPresent() && !aggregate.columns().isEmpty()) {
+                Rows partial = partial(input, keys, split.get(), groups);
+                Rows grouped = context.grouping().regroup(partial, keys, aggregate);
+                return Placed.after(input, grouped, merge(grouped, keys, aggregate.calls(), split.get(), groups), few)
+                        .preceded("in part where the rows are");
+            }
+            if (hot
+                    && partitions > 1
+                    && split(Lists.map(aggregate.calls(), Aggregates::withoutDistinct))
+                            .isPresent()
+                    && aggregate.calls().stream().anyMatch(AggregateCall::distinct)) {
+                return spreadDistinct(aggregate, input);
+            }
+        }
+        Rows grouped = context.grouping().regroup(input, keys, aggregate);
+        String reason = keys.isEmpty() ? "it has no keys, and needs all of its rows at once" : few;
+        return Placed.after(input, grouped, whole(grouped, keys, aggregate.calls(), groups), reason);
+    }
+
+    /** For the planner's own aggregates, whose calls all split and whose groups are few. The result is in one task. */
+    Rows summarise(Rows input, List<Column> keys, List<AggregateCall> calls, double groups) {
+        List<SplitCall> split = split(calls).orElseThrow();
+        Rows partial = partial(input, keys, split, groups);
+        Rows grouped =
+                context.exchanges().hash(partial, keys, context.exchanges().partitions(partial));
+        return context.exchanges().gather(merge(grouped, keys, calls, split, groups));
+    }
+
+    private Rows whole(Rows input, List<Column> keys, List<AggregateCall> calls, double groups) {
+        return graph.map(input, groups, rows -> new Rel.Aggregate(rows, keys, calls));
+    }
+
+    private Optional<List<SplitCall>> split(List<AggregateCall> calls) {
+        List<SplitCall> split = calls.stream()
+                .flatMap(call -> SplitCall.of(call, false, graph).stream())
+                .toList();
+        return split.size() == calls.size() ? Optional.of(split) : Optional.empty();
+    }
+
+    private Rows partial(Rows input, List<Column> keys, List<SplitCall> split, double groups) {
+        List<AggregateCall> calls = split.stream()
+                .flatMap(call -> call.partials().stream())
+                .map(SplitCall.Partial::call)
+                .toList();
+        return whole(input, keys, calls, Context.rowsAfterCombining(input, groups));
+    }
+
+    private Rows merge(
+            Rows grouped, List<Column> keys, List<AggregateCall> calls, List<SplitCall> split, double groups) {
+        List<AggregateCall> merges = new ArrayList<>();
+        List<Assignment> results = new ArrayList<>(Lists.map(keys, Assignment::keep));
+        for (int i = 0; i < calls.size(); i++) {
+            List<Expr> merged = new ArrayList<>();
+            for (SplitCall.Partial partial : split.get(i).partials()) {
+                Column column = partial.call().result();
+                merges.add(partial.merging(column, graph));
+                merged.add(Build.cast(merges.getLast().result().ref(), column.type()));
+            }
+            results.add(
+                    new Assignment(calls.get(i).result(), split.get(i).finish().apply(merged)));
+        }
+        return graph.map(whole(grouped, keys, merges, groups), rows -> new Rel.Project(rows, results));
+    }
+
+    /**
+     * {@code count(DISTINCT x) GROUP BY k} becomes {@code count(x)} over the distinct pairs of k and x, which hash evenly
+     * however few the keys are. Calls on different values are aggregated apart, and joined on the keys.
+     */
+    private Placed spreadDistinct(Rel.Aggregate aggregate, Rows input) {
+        List<Column> keys = aggregate.keys();
+        double groups = context.estimator().rows(aggregate);
+        List<Rows> results = new ArrayList<>();
+        for (List<AggregateCall> calls : Lists.grouped(aggregate.calls(), Aggregates::distinctOn)) {
+            Rel source = aggregate.input();
+            Rows rows = input;
+            List<Column> values = distinctOn(calls.getFirst());
+            if (!values.isEmpty()) {
+                Rel.Aggregate pairs = new Rel.Aggregate(source, Lists.distinct(Lists.join(keys, values)), List.of());
+                rows = place(pairs, input).rows();
+                source = pairs;
+            }
+            results.add(place(new Rel.Aggregate(source, keys, Lists.map(calls, Aggregates::withoutDistinct)), rows)
+                    .rows());
+        }
+        Rows joined = results.getFirst();
+        for (Rows more : results.subList(1, results.size())) {
+            joined = joinOnKeys(joined, more, keys, groups);
+        }
+        return new Placed(joined, "its distinct values are found on all workers, then counted in part");
+    }
+
+    private Rows joinOnKeys(Rows left, Rows right, List<Column> keys, double groups) {
+        List<Column> copies = graph.copies(keys);
+        List<Column> values = Lists.filter(right.columns(), column -> !keys.contains(column));
+        Rows renamed =
+                graph.map(right, rows -> Build.rename(rows, Lists.join(keys, values), Lists.join(copies, values)));
+        int partitions = context.exchanges().partitions(left);
+        Rel join = Build.join(
+                Rel.JoinKind.INNER,
+                context.exchanges().hash(left, keys, partitions).handle(),
+                context.exchanges().hash(renamed, copies, partitions).handle(),
+                Build.sameGroup(keys, copies));
+        return Rows.of(graph.add(Build.keep(join, Lists.join(left.columns(), values)), groups));
+    }
+
+    private static List<Column> distinctOn(AggregateCall call) {
+        return call.distinct()
+                ? Lists.distinct(Lists.join(call.arguments(), List.of(call.filter())).stream()
+                        .flatMap(argument -> argument.reads().stream())
+                        .toList())
+                : List.of();
+    }
+
+    /** The call over rows that are distinct already. An average stays as it is, since the plain one rounds differently. */
+    private static AggregateCall withoutDistinct(AggregateCall call) {
+        boolean stays = call.function().equals("avg")
+                || call.function().equals("mean")
+                || distinctOn(call).isEmpty();
+        return stays
+                ? call
+                : new AggregateCall(
+                        call.result(), call.function(), call.arguments(), false, call.filter(), call.orderBy());
+    }
+}

@@ -1,0 +1,34 @@
+package reckon.planner.stage;
+
+import reckon.plan.Pipeline;
+import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
+import reckon.planner.estimate.Estimator;
+
+/** What the classes that place operators share. */
+record Context(
+        Graph graph, Exchanges exchanges, Grouping grouping, Sizing sizing, Estimator estimator, PlanOptions options) {
+    static Context of(Pipeline pipeline, Estimator estimator, PlanOptions options) {
+        Graph graph = new Graph(pipeline.nextColumnId(), estimator);
+        Sizing sizing = new Sizing(options);
+        Exchanges exchanges = new Exchanges(graph, sizing, options.cluster());
+        Grouping grouping = new Grouping(exchanges, estimator, new LaterKeys(pipeline.steps()), options);
+        return new Context(graph, exchanges, grouping, sizing, estimator, options);
+    }
+
+    /** For the rules that any engine follows. The naive plan keeps them: it is naive only about coordination. */
+    boolean allows(Rule rule) {
+        return !options.without().contains(rule);
+    }
+
+    /** Whether every dedup and window waits at a barrier of its own for a round. */
+    boolean hasBarriers() {
+        return !options.enabled(Rule.SEAL_KEYED_STEPS);
+    }
+
+    /** The rows that are left when each task keeps one for each of the groups that it meets. */
+    static double rowsAfterCombining(Rows input, double groups) {
+        double cells = groups * input.tasks();
+        return cells * -Math.expm1(-input.count() / cells);
+    }
+}

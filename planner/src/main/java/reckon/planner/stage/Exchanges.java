@@ -1,0 +1,124 @@
+package reckon.planner.stage;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+import reckon.planner.PlanOptions;
+
+/** Moves rows between tasks. The same move of the same rows is made once. */
+final class Exchanges {
+    /** Moving rows only to have more or fewer tasks pays when the count is wrong by this factor. */
+    private static final int RESIZE_FACTOR = 4;
+
+    /** If the estimate is far too low, a writer still gets the rows of only so many tasks. */
+    private static final int MOST_TASKS_PER_WRITER = 32;
+
+    private record Move(Rows rows, Edge.Routing routing, int partitions) {}
+
+    private final Graph graph;
+    private final Sizing sizing;
+    private final PlanOptions.Cluster cluster;
+    private final Map<Move, Rows> made = new HashMap<>();
+
+    Exchanges(Graph graph, Sizing sizing, PlanOptions.Cluster cluster) {
+        this.graph = graph;
+        this.sizing = sizing;
+        this.cluster = cluster;
+    }
+
+    /** How many tasks should share these rows. */
+    int partitions(Rows rows) {
+        return sizing.partitions(rows.count(), graph.bytes(rows));
+    }
+
+    /** Always an exchange, even from one task to one. Without keys it has one partition. */
+    Rows hash(Rows rows, List<Column> keys, int partitions) {
+        return keys.isEmpty() || partitions == 1
+                ? move(rows, new Edge.Routing.Hash(List.of()), 1)
+                : move(rows, new Edge.Routing.Hash(keys), partitions);
+    }
+
+    Rows gather(Rows rows) {
+        return rows.tasks() == 1 ? rows : hash(rows, List.of(), 1);
+    }
+
+    Rows direct(Rows rows, Column partition, int partitions) {
+        return move(rows, new Edge.Routing.Direct(partition), partitions);
+    }
+
+    Rows forward(Rows rows) {
+        return new Rows(Lists.map(
+                rows.parts(),
+                part -> move(Rows.of(part), new Edge.Routing.Forward(), part.tasks())
+                        .only()));
+    }
+
+    /** To every task of the readers. Where a few workers would take long to send all the copies, more first get a share. */
+    Rows broadcast(Rows rows, int readers) {
+        int senders = bestSenders(graph.bytes(rows), rows.tasks(), rows.count(), readers);
+        return broadcastAsIs(senders == rows.tasks() ? rows : hash(rows, rows.columns(), senders));
+    }
+
+    Rows broadcastAsIs(Rows rows) {
+        return move(rows, new Edge.Routing.Broadcast(), 1);
+    }
+
+    /** From the senders' start until every reader's worker has the rows. */
+    double broadcastSeconds(Rows rows, int readers) {
+        double bytes = graph.bytes(rows);
+        return relaySeconds(bytes, rows.tasks(), bestSenders(bytes, rows.tasks(), rows.count(), readers), readers);
+    }
+
+    /** The count of senders that is quickest, for rows that are now in {@code tasks}. */
+    int bestSenders(double bytes, int tasks, double rows, int readers) {
+        int best = tasks;
+        int most = (int) Math.min(rows, cluster.workers());
+        for (int doubled = tasks * 2; doubled < most * 2; doubled *= 2) {
+            int senders = Math.min(doubled, most);
+            if (senders > tasks
+                    && relaySeconds(bytes, tasks, senders, readers) < 0.8 * relaySeconds(bytes, tasks, best, readers)) {
+                best = senders;
+            }
+        }
+        return best;
+    }
+
+    private double relaySeconds(double bytes, int tasks, int senders, int readers) {
+        double link = Costs.workerBytesPerSecond(cluster);
+        double copies = Costs.wireBytes(new Edge.Routing.Broadcast(), bytes, readers, cluster);
+        double sending = copies / Math.min(senders, cluster.workers()) / link
+                + Costs.BLOCK_SECONDS * Math.max(senders, Math.min(readers, cluster.workers()));
+        return senders == tasks ? sending : sending + bytes / tasks / link + 2 * Costs.STAGE_SECONDS;
+    }
+
+    /** Spreads rows whose tasks are far too few for the work ahead of them, given in rows. */
+    Rows spreadFor(Rows rows, double work) {
+        int wanted = (int) Math.min(sizing.partitions(work, 0), rows.count());
+        return wanted >= rows.tasks() * RESIZE_FACTOR ? hash(rows, rows.columns(), wanted) : rows;
+    }
+
+    /** Every task that writes makes a file, so rows that are thinly spread are first brought together. */
+    Rows forWriting(Rows rows) {
+        int writers = Math.max(partitions(rows), Math.ceilDiv(rows.tasks(), MOST_TASKS_PER_WRITER));
+        if (rows.tasks() <= writers * RESIZE_FACTOR) {
+            return rows;
+        }
+        if (writers == 1) {
+            return gather(rows);
+        }
+        Column writer = graph.column("writer", Type.INTEGER);
+        Expr turn = Build.infix(new Expr.TaskIndex(), "%", new Expr.Literal(Type.INTEGER, Integer.toString(writers)));
+        return direct(
+                graph.map(rows, input -> Build.extend(input, List.of(new Assignment(writer, turn)))), writer, writers);
+    }
+
+    private Rows move(Rows rows, Edge.Routing routing, int partitions) {
+        return made.computeIfAbsent(
+                new Move(rows, routing, partitions), _ -> Rows.of(graph.exchange(rows, routing, partitions)));
+    }
+}

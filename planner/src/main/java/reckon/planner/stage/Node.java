@@ -1,0 +1,97 @@
+package reckon.planner.stage;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Rel;
+
+/** One operator or exchange, and where it runs. Nodes form a graph, so they are equal only to themselves. */
+final class Node {
+    sealed interface Work {
+        /** Its inputs are the {@link #handle handles} of the node's inputs. */
+        record Operator(Rel operator) implements Work {}
+
+        /** Moves the rows of all the node's inputs, each on an edge of its own. */
+        record Exchange(Edge.Routing routing) implements Work {}
+    }
+
+    /**
+     * What the node is for, which names its stage.
+     *
+     * @param verb stands in for that of the operator, if the planner added it for a purpose of its own
+     */
+    record Purpose(String step, @Nullable String verb) {}
+
+    private final int id;
+    private final Purpose purpose;
+    private final Work work;
+    private final List<Node> inputs;
+    private final Layout layout;
+    private final double rows;
+    private final Rel handle;
+
+    Node(int id, Purpose purpose, Work work, List<Node> inputs, Layout layout, double rows) {
+        this.id = id;
+        this.purpose = purpose;
+        this.work = work;
+        this.inputs = inputs;
+        this.layout = layout;
+        this.rows = rows;
+        List<Column> columns = work instanceof Work.Operator(Rel operator)
+                ? operator.columns()
+                : inputs.getFirst().columns();
+        handle = new Rel.Read(Integer.toString(id), columns, columns);
+    }
+
+    /** Above those of its inputs. */
+    int id() {
+        return id;
+    }
+
+    Purpose purpose() {
+        return purpose;
+    }
+
+    Work work() {
+        return work;
+    }
+
+    List<Node> inputs() {
+        return inputs;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    int tasks() {
+        return layout.tasks();
+    }
+
+    /** The estimate, over all tasks. */
+    double rows() {
+        return rows;
+    }
+
+    /** Stands for this node in an operator that is given to {@link Graph#add}. */
+    Rel handle() {
+        return handle;
+    }
+
+    List<Column> columns() {
+        return handle.columns();
+    }
+
+    boolean isExchange() {
+        return work instanceof Work.Exchange;
+    }
+
+    boolean isBroadcast() {
+        return work instanceof Work.Exchange(Edge.Routing.Broadcast _);
+    }
+
+    boolean isScan() {
+        return work instanceof Work.Operator(Rel.Scan _);
+    }
+}

@@ -1,0 +1,119 @@
+package reckon.planner.stage;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.plan.Type;
+import reckon.plan.WindowCall;
+import reckon.planner.Rule;
+
+/** Places the operators that pick or rank rows by an order: dedups, windows and limits. */
+final class Orderings {
+    /**
+     * With so few partitions, even all the rows are within three times a task's share. With more, only a sample of the
+     * rows themselves can rule out a hot key: a filter or a join may have made one that no input file shows.
+     */
+    private static final int MOST_HASHED_WINDOW_PARTITIONS = 3;
+
+    private static final String SMALL = "its input is small";
+
+    private final Context context;
+    private final Graph graph;
+    private final Exchanges exchanges;
+
+    Orderings(Context context) {
+        this.context = context;
+        graph = context.graph();
+        exchanges = context.exchanges();
+    }
+
+    Placed dedup(Rel.Dedup dedup, Rows input) {
+        double groups = context.estimator().rows(dedup);
+        UnaryOperator<Rel> first = rows -> dedup.mapInputs(_ -> rows);
+        Rows grouped = input;
+        boolean early = false;
+        if (context.hasBarriers() || !context.grouping().isGrouped(input, dedup.keys())) {
+            double left = Context.rowsAfterCombining(input, groups);
+            early = context.allows(Rule.COMBINE_EARLY)
+                    && input.tasks() > 1
+                    && (left * 2 <= input.count()
+                            || context.grouping().isHot(dedup.input(), dedup.keys(), exchanges.partitions(input)));
+            grouped = context.grouping().regroup(early ? graph.map(input, left, first) : input, dedup.keys(), dedup);
+        }
+        if (context.hasBarriers()) {
+            graph.agree("dedup", grouped, false);
+        }
+        Placed placed = Placed.after(input, grouped, graph.map(grouped, groups, first), SMALL);
+        return early ? placed.preceded("in part where the rows are") : placed;
+    }
+
+    /** @param numbers whether a series is drawn from its result */
+    Placed window(Rel.Window window, Rows input, boolean numbers) {
+        String what = numbers ? "number" : "rank";
+        int partitions = exchanges.partitions(input);
+        boolean small = partitions <= MOST_HASHED_WINDOW_PARTITIONS;
+        boolean stays = !context.hasBarriers()
+                && context.grouping().isGrouped(input, window.keys())
+                && (small || input.tasks() > 1);
+        Optional<WindowFormulas> formulas = stays || small ? Optional.empty() : WindowFormulas.of(window, graph);
+        if (formulas.isPresent()) {
+            return new Placed(
+                    new SpreadWindow(context, window, formulas.get(), partitions).place(input, what),
+                    "cut into ranges of its order from a sample, so that no key is bound to one task");
+        }
+        Rows grouped = stays ? input : exchanges.hash(input, window.keys(), partitions);
+        Rows result = graph.map(grouped, rows -> window.mapInputs(_ -> rows));
+        if (context.hasBarriers()) {
+            graph.agree(what, grouped, false);
+        } else if (numbers || OperatorClass.of(window) == OperatorClass.AGREED) {
+            graph.agree(what, result, false);
+        }
+        return Placed.after(input, grouped, result, small ? SMALL : "its functions or frames need all rows at once");
+    }
+
+    Placed limit(Rel.Limit limit, Rows input) {
+        double kept = Math.min(input.count(), (double) limit.count() + (double) limit.offset());
+        double rows = context.estimator().rows(limit);
+        if (input.tasks() > 1
+                && context.sizing().partitions(kept, kept * graph.rowBytes(input.columns()))
+                        > MOST_HASHED_WINDOW_PARTITIONS) {
+            return byRowNumber(limit, input, rows);
+        }
+        long end = saturatedEnd(limit);
+        boolean early = context.allows(Rule.COMBINE_EARLY) && input.tasks() > 1 && end < Long.MAX_VALUE;
+        Rows sent = early
+                ? graph.map(
+                        input,
+                        Math.min(input.count(), kept * input.tasks()),
+                        part -> new Rel.Limit(part, limit.orderBy(), limit.ties(), end, 0))
+                : input;
+        Placed placed = new Placed(
+                graph.map(exchanges.gather(sent), rows, all -> limit.mapInputs(_ -> all)),
+                "in one task: it keeps few rows");
+        return early ? placed.preceded("in part where the rows are") : placed;
+    }
+
+    private Placed byRowNumber(Rel.Limit limit, Rows input, double rows) {
+        Column position = graph.column("position", Type.BIGINT);
+        Rel.Window numbering = new Rel.Window(
+                limit.input(),
+                List.of(),
+                limit.orderBy(),
+                limit.ties(),
+                List.of(WindowCall.of(position, "row_number")));
+        Expr wanted = Expr.and(List.of(
+                new Expr.Not(Build.atMost(position.ref(), Expr.bigint(limit.offset()))),
+                Build.atMost(position.ref(), Expr.bigint(saturatedEnd(limit)))));
+        Placed numbered = window(numbering, input, false);
+        return new Placed(
+                graph.map(numbered.rows(), rows, all -> Build.keep(new Rel.Filter(all, wanted), input.columns())),
+                numbered.how());
+    }
+
+    private static long saturatedEnd(Rel.Limit limit) {
+        return limit.count() + Math.min(limit.offset(), Long.MAX_VALUE - limit.count());
+    }
+}

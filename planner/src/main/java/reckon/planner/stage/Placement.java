@@ -1,0 +1,218 @@
+package reckon.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import reckon.plan.Column;
+import reckon.plan.Pipeline;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.Stage;
+import reckon.planner.Planned;
+import reckon.planner.estimate.Estimator;
+
+/** Walks a pipeline once, and decides where each operator runs. */
+final class Placement {
+    private final Pipeline pipeline;
+    private final Context context;
+    private final Graph graph;
+    private final Exchanges exchanges;
+    private final Estimator estimator;
+    private final Orderings orderings;
+    private final Map<String, Rows> steps = new HashMap<>();
+    private final Set<Rel> numberedWindows = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final List<Planned.Operator> operators = new ArrayList<>();
+
+    Placement(Pipeline pipeline, Context context) {
+        this.pipeline = pipeline;
+        this.context = context;
+        graph = context.graph();
+        exchanges = context.exchanges();
+        estimator = context.estimator();
+        orderings = new Orderings(context);
+    }
+
+    /** Fills the graph, and returns what became of each operator. */
+    List<Planned.Operator> run() {
+        for (Pipeline.Step step : neededSteps()) {
+            graph.enter(step.name());
+            Rows rows = place(step.name(), step.body());
+            steps.put(step.name(), rows);
+            List<Column> columns = step.body().columns();
+            switch (step.role()) {
+                case OUTPUT -> graph.sink(exchanges.forWriting(rows), columns, new Stage.Sink.Write(step.name()));
+                case CHECK -> graph.sink(rows, columns, new Stage.Sink.Discard());
+                case VIEW -> {}
+            }
+        }
+        return List.copyOf(operators);
+    }
+
+    private List<Pipeline.Step> neededSteps() {
+        Set<String> read = new HashSet<>();
+        List<Pipeline.Step> needed = new ArrayList<>();
+        for (Pipeline.Step step : pipeline.steps().reversed()) {
+            if (step.role() != Pipeline.Role.VIEW || read.contains(step.name())) {
+                needed.add(step);
+                step.body().operators().forEach(operator -> {
+                    if (operator instanceof Rel.Read reading) {
+                        read.add(reading.step());
+                    }
+                });
+            }
+        }
+        return needed.reversed();
+    }
+
+    private Rows place(String step, Rel operator) {
+        if (operator instanceof Rel.Numbering numbering) {
+            windowUnder(numbering).ifPresent(numberedWindows::add);
+        }
+        List<Rows> inputs = Lists.map(operator.inputs(), input -> place(step, input));
+        graph.measure(operator);
+        Placed placed = placeOver(operator, inputs);
+        boolean choice = Operands.makesChoice(operator);
+        if (choice) {
+            graph.agree("choose", placed.rows(), true);
+            placed = new Placed(
+                    exchanges.forward(placed.rows()), "a choice: stored and agreed before anything reads it");
+        }
+        if (choice || !(operator instanceof Rel.Project || operator instanceof Rel.Read)) {
+            operators.add(new Planned.Operator(
+                    step,
+                    OperatorText.of(operator, pipeline.sources()),
+                    OperatorClass.of(operator),
+                    (long) estimator.rows(operator),
+                    placed.rows().tasks(),
+                    placed.how()));
+        }
+        return placed.rows();
+    }
+
+    private Placed placeOver(Rel operator, List<Rows> inputs) {
+        return switch (operator) {
+            case Rel.Scan scan -> Placed.inPlace(scan(scan));
+            case Rel.Values _ -> Placed.inPlace(Rows.of(graph.add(operator, estimator.rows(operator))));
+            case Rel.Read read ->
+                Placed.inPlace(graph.map(
+                        Objects.requireNonNull(steps.get(read.step()), read.step()),
+                        rows -> new Rel.Project(rows, read.assignments())));
+            case Rel.Filter _, Rel.Project _, Rel.Unnest _ -> inPlace(operator, inputs.getFirst());
+            case Rel.Union union -> Placed.inPlace(union(union, inputs));
+            case Rel.Join join -> new Joins(context).place(join, inputs.get(0), inputs.get(1));
+            case Rel.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
+            case Rel.Dedup dedup -> orderings.dedup(dedup, inputs.getFirst());
+            case Rel.Window window -> orderings.window(window, inputs.getFirst(), numberedWindows.contains(window));
+            case Rel.Limit limit -> orderings.limit(limit, inputs.getFirst());
+            case Rel.Numbering numbering -> numbering(numbering, inputs.getFirst());
+            case Rel.Opaque opaque -> opaque(opaque, inputs);
+            case Rel.SieveBits bits -> sieveBits(bits, inputs.getFirst());
+            case Rel.Sieve sieve -> sieve(sieve, inputs.get(0), inputs.get(1));
+            case Rel.Receive _, Rel.AssignRange _, Rel.Sample _ ->
+                throw new IllegalArgumentException(operator.getClass().getSimpleName() + " belongs only in stages");
+        };
+    }
+
+    private Placed inPlace(Rel operator, Rows input) {
+        return Placed.inPlace(graph.map(input, estimator.rows(operator), rows -> operator.mapInputs(_ -> rows)));
+    }
+
+    private Rows scan(Rel.Scan scan) {
+        Source source = pipeline.sources().get(scan.source());
+        SplitBundler bundler = new SplitBundler(source, Costs.scanSeconds(source, scan.columns()));
+        double rows = estimator.rows(scan);
+        return Rows.of(graph.scan(scan, bundler.bundle(context.sizing().scanTasks(rows, bundler.seconds())), rows));
+    }
+
+    /** Branches that lie on the same tasks are united there. So are those in single tasks, if one task can take all. */
+    private Rows union(Rel.Union union, List<Rows> inputs) {
+        if (inputs.isEmpty()) {
+            return Rows.of(graph.add(new Rel.Values(union.columns(), List.of()), 1));
+        }
+        List<Node> parts = new ArrayList<>();
+        for (int i = 0; i < inputs.size(); i++) {
+            List<Column> columns = union.branches().get(i).columns();
+            parts.addAll(
+                    graph.map(inputs.get(i), rows -> Build.keep(rows, columns)).parts());
+        }
+        Rows singles = new Rows(Lists.filter(parts, part -> part.tasks() == 1));
+        boolean singlesFit = !singles.parts().isEmpty() && exchanges.partitions(singles) == 1;
+        List<List<Node>> together = Lists.grouped(
+                parts,
+                part -> singlesFit && part.tasks() == 1 ? -1 : part.layout().origin());
+        return new Rows(Lists.map(together, group -> {
+            Node first = group.getFirst();
+            Rel united = group.size() == 1
+                    ? Build.rename(first.handle(), first.columns(), union.columns())
+                    : new Rel.Union(Lists.map(group, Node::handle), union.columns());
+            return graph.add(united, new Rows(group).count());
+        }));
+    }
+
+    private Placed aggregate(Rel.Aggregate aggregate, Rows input) {
+        Placed placed = new Aggregates(context).place(aggregate, input);
+        if (OperatorClass.of(aggregate) == OperatorClass.AGREED) {
+            graph.agree("total", placed.rows(), false);
+        }
+        return placed;
+    }
+
+    private Placed numbering(Rel.Numbering numbering, Rows input) {
+        Placed placed = inPlace(numbering, input);
+        if (windowUnder(numbering).isEmpty()) {
+            graph.agree("number", placed.rows(), false);
+        }
+        return placed;
+    }
+
+    /** A numbering and the window that gives its ordinals are one agreement. */
+    private static Optional<Rel> windowUnder(Rel.Numbering numbering) {
+        Rel below = numbering.input();
+        while (below instanceof Rel.Project || below instanceof Rel.Numbering) {
+            below = below.inputs().getFirst();
+        }
+        return below instanceof Rel.Window ? Optional.of(below) : Optional.empty();
+    }
+
+    private Placed opaque(Rel.Opaque opaque, List<Rows> inputs) {
+        List<Rel> tables = IntStream.range(0, inputs.size())
+                .<Rel>mapToObj(i -> Build.keep(
+                        exchanges.gather(inputs.get(i)).handle(),
+                        opaque.tables().get(i).columns()))
+                .toList();
+        Rel whole = new Rel.Opaque(
+                opaque.sql(), opaque.names(), tables, opaque.columns(), opaque.makesChoice(), opaque.reason());
+        return new Placed(Rows.of(graph.add(whole, estimator.rows(opaque))), "on one worker: " + opaque.reason());
+    }
+
+    /** The summaries are broadcast as they are, so there must be tasks enough to send them. */
+    private Placed sieveBits(Rel.SieveBits bits, Rows input) {
+        Rows keys = graph.map(input, rows -> Build.keep(rows, Lists.distinct(bits.keys())));
+        double bytes = estimator.bytes(bits);
+        int partitions = exchanges.bestSenders(
+                bytes,
+                exchanges.partitions(keys),
+                keys.count(),
+                context.options().cluster().slots());
+        Rows hashed = keys.tasks() == 1 && partitions == 1 ? keys : exchanges.hash(keys, bits.keys(), partitions);
+        graph.setWidth(bits.bits(), bytes / partitions);
+        return Placed.after(
+                keys, hashed, graph.map(hashed, partitions, rows -> bits.mapInputs(_ -> rows)), "its input is small");
+    }
+
+    private Placed sieve(Rel.Sieve sieve, Rows input, Rows bits) {
+        graph.setWidth(bits.columns().getFirst(), estimator.bytes(sieve.bits()) / bits.count());
+        Rel all = exchanges.broadcastAsIs(bits).handle();
+        return new Placed(
+                graph.map(input, estimator.rows(sieve), rows -> new Rel.Sieve(rows, sieve.keys(), all)),
+                "the summary of the keys is sent to every worker");
+    }
+}

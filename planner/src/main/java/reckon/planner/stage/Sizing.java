@@ -1,0 +1,69 @@
+package reckon.planner.stage;
+
+import reckon.planner.PlanOptions;
+
+/** How many tasks some work deserves. */
+final class Sizing {
+    /** Below this, a task's fixed costs are a good part of its time. */
+    private static final double LEAST_ROWS_PER_TASK = 125_000;
+
+    private static final double LEAST_SCAN_TASK_SECONDS = 0.03;
+    private static final int SCAN_TASKS_PER_SLOT = 10;
+
+    /** Several, so that the partitions of a lost worker are redone side by side and a slow worker can shed some. */
+    private static final int PARTITIONS_PER_SLOT = 3;
+
+    /** An exchange has producers times partitions blocks, so on a large cluster more partitions cost more than they save. */
+    private static final int PARTITIONS_PER_SLOT_OF_MANY = 2;
+
+    private static final int MANY_SLOTS = 100;
+
+    /** A task holds its input and what it makes of it, in vectors that are wider than pages, and hashing is uneven. */
+    private static final double MEMORY_PER_PARTITION_BYTE = 10;
+
+    private static final double MEMORY_PER_BROADCAST_BYTE = 6;
+    private static final int MOST_TASKS = 50_000;
+    private static final int MOST_FORCED_TASKS = 64;
+
+    private final PlanOptions options;
+    private final int slots;
+
+    Sizing(PlanOptions options) {
+        this.options = options;
+        slots = options.cluster().slots();
+    }
+
+    int partitions(double rows, double bytes) {
+        if (options.rowsPerTask() > 0) {
+            return forced(rows);
+        }
+        int perSlot = slots < MANY_SLOTS ? PARTITIONS_PER_SLOT : PARTITIONS_PER_SLOT_OF_MANY;
+        int forSpeed = wholeWaves(Math.min(rows / LEAST_ROWS_PER_TASK, (double) slots * perSlot));
+        double forMemory = Math.ceil(
+                bytes * MEMORY_PER_PARTITION_BYTE / (double) options.cluster().memoryBytesPerSlot());
+        if (forMemory <= forSpeed) {
+            return forSpeed;
+        }
+        return (int) Math.min(MOST_TASKS, forMemory < slots ? forMemory : Math.ceil(forMemory / slots) * slots);
+    }
+
+    int scanTasks(double rows, double seconds) {
+        return options.rowsPerTask() > 0
+                ? forced(rows)
+                : wholeWaves(Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * SCAN_TASKS_PER_SLOT));
+    }
+
+    boolean fitsEveryTask(double bytes) {
+        return bytes * MEMORY_PER_BROADCAST_BYTE <= (double) options.cluster().memoryBytesPerSlot();
+    }
+
+    /** Nine tasks on eight slots take as long as sixteen. */
+    private int wholeWaves(double tasks) {
+        int whole = Math.max(1, (int) tasks);
+        return whole < slots ? whole : whole - whole % slots;
+    }
+
+    private int forced(double rows) {
+        return Math.clamp((long) Math.ceil(rows / (double) options.rowsPerTask()), 1, MOST_FORCED_TASKS);
+    }
+}

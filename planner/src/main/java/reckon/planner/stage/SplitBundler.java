@@ -1,0 +1,72 @@
+package reckon.planner.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import reckon.plan.Source;
+import reckon.plan.Split;
+
+/**
+ * Bundles the pieces of a source's files into tasks of even size. Files go into one task only if they have the same
+ * holders: a task whose files shared just one machine could not run after losing it, though every file had copies left.
+ */
+final class SplitBundler {
+    private final List<Source.PinnedFile> files;
+    private final double secondsPerByte;
+
+    /** @param scanSeconds reading all the files, once they are open */
+    SplitBundler(Source source, double scanSeconds) {
+        files = source.files();
+        secondsPerByte = scanSeconds
+                / Math.max(
+                        1, files.stream().mapToDouble(Source.PinnedFile::bytes).sum());
+    }
+
+    double seconds() {
+        return files.stream().mapToDouble(this::seconds).sum();
+    }
+
+    /** About so many tasks, and at least one. */
+    List<List<Split>> bundle(int tasks) {
+        double taskSeconds = seconds() / tasks;
+        List<Integer> readable = IntStream.range(0, files.size())
+                .filter(file -> files.get(file).pieces() > 0)
+                .boxed()
+                .toList();
+        List<List<Split>> bundles = new ArrayList<>();
+        for (List<Integer> group :
+                Lists.grouped(readable, file -> Set.copyOf(files.get(file).holders()))) {
+            bundles.addAll(cut(group, taskSeconds));
+        }
+        return bundles.isEmpty() ? List.of(List.of()) : bundles;
+    }
+
+    /** Lays the files end to end, and gives each piece to the task that its middle falls in. */
+    private List<List<Split>> cut(List<Integer> group, double wantedSeconds) {
+        double total =
+                group.stream().mapToDouble(file -> seconds(files.get(file))).sum();
+        double taskSeconds = total / Math.max(1, Math.rint(total / wantedSeconds));
+        Map<Integer, List<Split>> tasks = new TreeMap<>();
+        double start = 0;
+        for (int file : group) {
+            int pieces = files.get(file).pieces();
+            double pieceSeconds = seconds(files.get(file)) / pieces;
+            for (int first = 0; first < pieces; ) {
+                int task = (int) ((start + (first + 0.5) * pieceSeconds) / taskSeconds);
+                long beyond = (long) Math.ceil(((task + 1) * taskSeconds - start) / pieceSeconds - 0.5);
+                int end = Math.clamp(beyond, first + 1, pieces);
+                tasks.computeIfAbsent(task, _ -> new ArrayList<>()).add(new Split(file, first, end));
+                first = end;
+            }
+            start += pieces * pieceSeconds;
+        }
+        return List.copyOf(tasks.values());
+    }
+
+    private double seconds(Source.PinnedFile file) {
+        return Costs.FILE_OPEN_SECONDS + (double) file.bytes() * secondsPerByte;
+    }
+}

@@ -1,0 +1,117 @@
+package reckon.planner.stage;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import reckon.plan.AggregateCall;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+
+/**
+ * An aggregate as partial results that can be merged in any order and give exactly DuckDB's value.
+ *
+ * @param finish from the merged partials, each of its partial's type
+ */
+record SplitCall(List<Partial> partials, Function<List<Expr>, Expr> finish) {
+    /** @param merge the aggregate that merges several of them */
+    record Partial(AggregateCall call, Merge merge) {
+        /** The call that merges the values of a column of such partials. */
+        AggregateCall merging(Column partials, Graph graph) {
+            Type type =
+                    merge == Merge.ADD && partials.type().kind() != Type.Kind.DECIMAL ? Type.HUGEINT : partials.type();
+            return AggregateCall.of(graph.column(partials.name(), type), merge.aggregate, partials.ref());
+        }
+
+        /** Two partials as one. Either may be NULL, for no rows. */
+        Expr plus(Expr one, Expr another) {
+            Expr other = Build.cast(another, one.type());
+            return merge == Merge.LEAST || merge == Merge.GREATEST
+                    ? Expr.call(merge.operator, one.type(), one, other)
+                    : Expr.call("coalesce", one.type(), Build.infix(one, merge.operator, other), one, other);
+        }
+    }
+
+    enum Merge {
+        ADD("sum", "+"),
+        LEAST("min", "least"),
+        GREATEST("max", "greatest"),
+        AND("bit_and", "&"),
+        OR("bit_or", "|"),
+        XOR("bit_xor", "xor");
+
+        private final String aggregate;
+        private final String operator;
+
+        Merge(String aggregate, String operator) {
+            this.aggregate = aggregate;
+            this.operator = operator;
+        }
+    }
+
+    private static final Set<Type.Kind> SUMMED_EXACTLY =
+            Set.of(Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT, Type.Kind.DECIMAL);
+
+    /** Empty for a call whose value depends on the order or on all of its rows at once. */
+    static Optional<SplitCall> of(AggregateCall call, boolean overFrame, Graph graph) {
+        if (!call.orderBy().isEmpty()) {
+            return Optional.empty();
+        }
+        if (call.function().equals("avg") || call.function().equals("mean")) {
+            return call.distinct() ? Optional.empty() : average(call, overFrame, graph);
+        }
+        return merge(call)
+                .filter(merge -> !call.distinct() || (merge != Merge.ADD && merge != Merge.XOR))
+                .map(merge -> new SplitCall(
+                        List.of(partial(call, call.function(), call.result().type(), merge, graph)), List::getFirst));
+    }
+
+    private static Optional<Merge> merge(AggregateCall call) {
+        Type result = call.result().type();
+        // With a second argument, min and max give a list of the first n.
+        if (call.arguments().size() > 1) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(
+                switch (call.function()) {
+                    case "count", "count_star", "count_if", "countif" -> Merge.ADD;
+                    case "sum" -> SUMMED_EXACTLY.contains(result.kind()) ? Merge.ADD : null;
+                    case "min", "bool_and" -> Merge.LEAST;
+                    case "max", "bool_or" -> Merge.GREATEST;
+                    case "bit_and" -> Merge.AND;
+                    case "bit_or" -> Merge.OR;
+                    case "bit_xor" -> Merge.XOR;
+                    default -> null;
+                });
+    }
+
+    /**
+     * DuckDB has two averages, which differ in the last bit for a quarter of decimal inputs. Its optimiser turns a plain
+     * one into a division of doubles. With a filter or a frame it divides in extended precision, which only its own
+     * {@code finalize} can repeat.
+     */
+    private static Optional<SplitCall> average(AggregateCall call, boolean overFrame, Graph graph) {
+        Type type = call.arguments().getFirst().type();
+        if (!SUMMED_EXACTLY.contains(type.kind())) {
+            return Optional.empty();
+        }
+        Type sum = type.kind() == Type.Kind.DECIMAL ? Type.decimal(38, type.scale()) : Type.HUGEINT;
+        List<Partial> partials = List.of(
+                partial(call, "sum", sum, Merge.ADD, graph), partial(call, "count", Type.BIGINT, Merge.ADD, graph));
+        if (!overFrame && call.filter().equals(Expr.Literal.TRUE)) {
+            return Optional.of(new SplitCall(partials, merged -> Build.divide(merged.get(0), merged.get(1))));
+        }
+        List<String> finalize = List.of(
+                "finalize(to_aggregate_state({'value': CAST(replace(CAST(coalesce(",
+                ", 0) AS VARCHAR), '.', '') AS HUGEINT), 'count': CAST(",
+                " AS UBIGINT)}, 'avg', ['" + type.sql() + "']))");
+        return Optional.of(new SplitCall(partials, merged -> new Expr.Template(finalize, merged, Type.DOUBLE)));
+    }
+
+    private static Partial partial(AggregateCall call, String function, Type type, Merge merge, Graph graph) {
+        Column result = graph.column(call.result().name(), type);
+        return new Partial(
+                new AggregateCall(result, function, call.arguments(), false, call.filter(), List.of()), merge);
+    }
+}

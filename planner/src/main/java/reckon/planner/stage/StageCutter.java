@@ -1,0 +1,169 @@
+package reckon.planner.stage;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Groups operators into stages. Each joins the stages of its inputs, unless that stage would then wait for itself; its
+ * input then waits on an edge. So filters run before rows are held back, and a shared step's readers share its stage.
+ */
+final class StageCutter {
+    /** The operators of one stage so far. */
+    private static final class Group {
+        private final int tasks;
+        private final List<Node> nodes = new ArrayList<>();
+        /** Nodes of other groups whose rows it takes in place, and would not need an edge for in one group. */
+        private final Set<Node> neighbours = new LinkedHashSet<>();
+        /** Nodes whose rows reach it through an exchange. */
+        private final Set<Node> senders = new LinkedHashSet<>();
+
+        private Group(int tasks) {
+            this.tasks = tasks;
+        }
+
+        private boolean scans() {
+            return nodes.stream().anyMatch(Node::isScan);
+        }
+    }
+
+    private final Needs needs;
+    private final Map<Node, Group> groups = new LinkedHashMap<>();
+
+    private StageCutter(Needs needs) {
+        this.needs = needs;
+    }
+
+    /** The operators of each stage, both in an order in which they can run. */
+    static List<List<Node>> cut(Graph graph, Needs needs) {
+        StageCutter cutter = new StageCutter(needs);
+        graph.nodes().stream()
+                .filter(node -> needs.isLive(node) && !node.isExchange())
+                .forEach(cutter::add);
+        Map<Group, Integer> depths = new HashMap<>();
+        return cutter.groups.values().stream()
+                .distinct()
+                .sorted(Comparator.comparingInt(group -> cutter.depth(group, depths)))
+                .map(group -> group.nodes.stream()
+                        .sorted(Comparator.comparingInt(Node::id))
+                        .toList())
+                .toList();
+    }
+
+    private void add(Node node) {
+        Group home = new Group(node.tasks());
+        home.nodes.add(node);
+        groups.put(node, home);
+        List<Node> mates = new ArrayList<>();
+        for (Node input : node.inputs()) {
+            if (input.isExchange()) {
+                home.senders.addAll(input.inputs());
+            } else {
+                home.neighbours.add(input);
+                mates.add(input);
+            }
+        }
+        mates.sort(Comparator.comparingDouble(Node::rows).reversed());
+        if (mates.isEmpty() && !node.inputs().isEmpty()) {
+            mates.addAll(Lists.filter(needs.readers(node.inputs().getFirst()), groups::containsKey));
+        }
+        // Joining one group can clear the way to another that lay behind it.
+        for (int pass = 0; pass < mates.size(); pass++) {
+            boolean merged = false;
+            for (Node mate : mates) {
+                if (shouldMerge(groupOf(mate), groupOf(node))) {
+                    merge(groupOf(mate), groupOf(node));
+                    merged = true;
+                }
+            }
+            if (!merged) {
+                return;
+            }
+        }
+    }
+
+    private boolean shouldMerge(Group earlier, Group later) {
+        if (earlier.equals(later) || earlier.tasks != later.tasks || (earlier.scans() && later.scans())) {
+            return false;
+        }
+        return !mustFollow(later, earlier) && !mustFollow(earlier, later) && !wouldDelay(earlier, later);
+    }
+
+    /** Whether an exchange or a third stage lies between two groups. */
+    private boolean mustFollow(Group later, Group earlier) {
+        Deque<Group> open = new ArrayDeque<>();
+        later.senders.forEach(sender -> open.add(groupOf(sender)));
+        later.neighbours.stream()
+                .map(this::groupOf)
+                .filter(group -> !group.equals(earlier))
+                .forEach(open::add);
+        Set<Group> seen = new HashSet<>();
+        while (!open.isEmpty()) {
+            Group group = open.pop();
+            if (group.equals(earlier)) {
+                return true;
+            }
+            if (seen.add(group)) {
+                open.addAll(producers(group));
+            }
+        }
+        return false;
+    }
+
+    /** One task's rows are cheap to send on, so a task that could start early, or that others wait for, is not held up. */
+    private boolean wouldDelay(Group earlier, Group later) {
+        if (earlier.tasks > 1) {
+            return false;
+        }
+        Map<Group, Integer> depths = new HashMap<>();
+        int depth = depth(earlier, depths);
+        boolean waitsLonger =
+                producers(later).stream().anyMatch(group -> !group.equals(earlier) && depth(group, depths) >= depth);
+        return waitsLonger
+                && (earlier.scans()
+                        || earlier.nodes.stream()
+                                .flatMap(node -> needs.readers(node).stream())
+                                .anyMatch(Node::isExchange));
+    }
+
+    private void merge(Group kept, Group dissolved) {
+        kept.nodes.addAll(dissolved.nodes);
+        kept.senders.addAll(dissolved.senders);
+        kept.neighbours.addAll(dissolved.neighbours);
+        dissolved.nodes.forEach(node -> groups.put(node, kept));
+        kept.neighbours.removeIf(node -> groupOf(node).equals(kept));
+    }
+
+    private List<Group> producers(Group group) {
+        return Stream.concat(group.senders.stream(), group.neighbours.stream())
+                .map(this::groupOf)
+                .distinct()
+                .toList();
+    }
+
+    private int depth(Group group, Map<Group, Integer> known) {
+        Integer depth = known.get(group);
+        if (depth == null) {
+            depth = producers(group).stream()
+                    .mapToInt(producer -> depth(producer, known) + 1)
+                    .max()
+                    .orElse(0);
+            known.put(group, depth);
+        }
+        return depth;
+    }
+
+    private Group groupOf(Node node) {
+        return Objects.requireNonNull(groups.get(node));
+    }
+}

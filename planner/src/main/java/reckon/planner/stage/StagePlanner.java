@@ -1,0 +1,62 @@
+package reckon.planner.stage;
+
+import java.util.List;
+import reckon.plan.Pipeline;
+import reckon.plan.StagePlan;
+import reckon.planner.PlanOptions;
+import reckon.planner.Planned;
+import reckon.planner.Statistics;
+import reckon.planner.estimate.Estimator;
+import reckon.planner.rewrite.Rewritten;
+
+/** Turns a rewritten pipeline into stages, rounds and edges. */
+public final class StagePlanner {
+    private StagePlanner() {}
+
+    public static Planned plan(Rewritten rewritten, Statistics statistics, PlanOptions options) {
+        Pipeline pipeline = rewritten.pipeline();
+        Context context = Context.of(pipeline, new Estimator(pipeline, statistics), options);
+        List<Planned.Operator> operators = new Placement(pipeline, context).run();
+
+        Graph graph = context.graph();
+        Needs needs = new Needs(graph);
+        StageWriter written = new StageWriter(
+                graph,
+                needs,
+                new StageSummary(graph, pipeline.sources(), options.cluster()),
+                StageCutter.cut(graph, needs));
+        List<List<StagePlan.Agreement>> agreements = Lists.map(
+                graph.agreed(),
+                agreed -> agreed.nodes().stream()
+                        .filter(needs::isLive)
+                        .map(node -> new StagePlan.Agreement(agreed.name(), written.stageOf(node), agreed.choice()))
+                        .distinct()
+                        .toList());
+        StagePlan unpriced = new StagePlan(
+                pipeline.sources(),
+                written.stages(),
+                written.edges(),
+                Rounds.of(agreements, written.stages(), written.edges(), options),
+                tables(pipeline));
+
+        List<EdgePrices.Price> prices = EdgePrices.of(unpriced, options);
+        StagePlan plan = EdgePrices.apply(unpriced, prices);
+        PlanChecker.check(plan);
+        Timeline timeline = new Timeline(plan, options.cluster());
+        return new Planned(
+                plan,
+                timeline.waits(),
+                timeline.seconds(),
+                timeline.shuffledBytes(),
+                prices,
+                operators,
+                rewritten.notes());
+    }
+
+    private static List<StagePlan.Table> tables(Pipeline pipeline) {
+        return pipeline.steps().stream()
+                .filter(step -> step.role() == Pipeline.Role.OUTPUT)
+                .map(step -> new StagePlan.Table(step.name(), step.body().columns()))
+                .toList();
+    }
+}

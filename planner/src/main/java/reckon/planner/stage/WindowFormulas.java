@@ -1,0 +1,312 @@
+package reckon.planner.stage;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import reckon.plan.AggregateCall;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.plan.Type;
+import reckon.plan.WindowCall;
+
+/**
+ * How a window's results follow from local results and from what other tasks hold.
+ *
+ * <p>The rows of one key lie in <em>pieces</em>, in order. A piece is in one task, and either holds whole groups of
+ * peers or is part of one group that a cut runs through. Each task runs the {@link #local} calls on each of its pieces.
+ * Each piece is {@link #summaries summarised} in one row, and windows over those rows give each piece its
+ * <em>carries</em>: what the other pieces add to its frame. A key that lies in one piece has NULL carries.
+ */
+final class WindowFormulas {
+    /** A lag or lead, which near the ends of a piece takes its value from {@code across}. */
+    record Neighbour(WindowCall across, long distance) {}
+
+    /** Both ends of each piece go to one task, this many rows of them at most. */
+    private static final long FURTHEST_NEIGHBOUR = 1000;
+
+    private static final WindowCall.Frame WHOLE = frame(WindowCall.Unit.ROWS, WindowCall.BoundKind.UNBOUNDED_FOLLOWING);
+    private static final WindowCall.Frame SO_FAR = frame(WindowCall.Unit.ROWS, WindowCall.BoundKind.CURRENT_ROW);
+
+    private final Graph graph;
+    private final List<WindowCall> local = new ArrayList<>();
+    private final List<AggregateCall> summaries = new ArrayList<>();
+    private final List<WindowCall> carriesByRow = new ArrayList<>();
+    private final List<WindowCall> carriesByPeer = new ArrayList<>();
+    private final List<Neighbour> neighbours = new ArrayList<>();
+    private final List<Assignment> results = new ArrayList<>();
+    private final Map<AggregateCall, Column> summarised = new HashMap<>();
+    private final Map<WindowCall, Column> computed = new HashMap<>();
+    private final Column anyCount;
+    private boolean mindsPeers;
+    private boolean summarisesLocalResults;
+
+    private WindowFormulas(Graph graph) {
+        this.graph = graph;
+        anyCount = graph.column("rows", Type.BIGINT);
+    }
+
+    /** Empty if one of the calls needs all the rows of a key in one task. */
+    static Optional<WindowFormulas> of(Rel.Window window, Graph graph) {
+        WindowFormulas formulas = new WindowFormulas(graph);
+        for (WindowCall call : window.calls()) {
+            Optional<Expr> value = formulas.formula(call);
+            if (value.isEmpty()) {
+                return Optional.empty();
+            }
+            formulas.results.add(new Assignment(
+                    call.result(), Build.cast(value.get(), call.result().type())));
+        }
+        return Optional.of(formulas);
+    }
+
+    private Optional<Expr> formula(WindowCall call) {
+        if (!call.call().orderBy().isEmpty() || call.ignoreNulls()) {
+            return Optional.empty();
+        }
+        return switch (call.function()) {
+            case "row_number" -> Optional.of(rowNumber());
+            case "rank" -> Optional.of(rank());
+            case "dense_rank", "rank_dense" -> Optional.of(denseRank());
+            case "ntile" -> Optional.of(tile(Build.cast(call.call().arguments().getFirst(), Type.BIGINT)));
+            case "percent_rank" -> Optional.of(percentRank());
+            case "cume_dist" -> Optional.of(Build.divide(count(WindowCall.Frame.DEFAULT), count(WHOLE)));
+            case "lag", "lead" -> neighbour(call);
+            default -> isOpenEnded(call.frame()) ? aggregate(call.call(), call.frame()) : Optional.empty();
+        };
+    }
+
+    private Expr rowNumber() {
+        return Build.infix(position().ref(), "+", Build.orZero(carriedRows(SO_FAR, WindowCall.Exclusion.CURRENT_ROW)));
+    }
+
+    private Expr rank() {
+        return Build.infix(
+                localRank("rank").ref(),
+                "+",
+                Build.orZero(carriedRows(WindowCall.Frame.DEFAULT, WindowCall.Exclusion.GROUP)));
+    }
+
+    /** The pieces of one group of peers count as one value between them, so each adds its values less one. */
+    private Expr denseRank() {
+        summarisesLocalResults = true;
+        Column local = localRank("dense_rank");
+        Column values = summary(AggregateCall.of(anyCount, "max", local.ref()));
+        Expr earlierValues = carry(sum(values), WindowCall.Frame.DEFAULT, WindowCall.Exclusion.GROUP);
+        Expr earlierPieces = carry(countAll(), WindowCall.Frame.DEFAULT, WindowCall.Exclusion.GROUP);
+        Expr group = carry(
+                AggregateCall.of(graph.column("group", Type.BIGINT), "dense_rank"),
+                WindowCall.Frame.DEFAULT,
+                WindowCall.Exclusion.NO_OTHERS);
+        Expr extraValues = Build.infix(Build.orZero(earlierValues), "-", Build.orZero(earlierPieces));
+        return Build.infix(Build.infix(local.ref(), "+", extraValues), "+", Build.orZero(lessOne(group)));
+    }
+
+    /** The first {@code rows % tiles} tiles have one row more. */
+    private Expr tile(Expr tiles) {
+        Expr rows = count(WHOLE);
+        Expr index = lessOne(rowNumber());
+        Expr size = Build.infix(rows, "//", tiles);
+        Expr largeSize = Build.infix(size, "+", Expr.bigint(1));
+        Expr largeTiles = Build.infix(rows, "%", tiles);
+        Expr tile = Build.when(
+                Build.atMost(Build.infix(largeTiles, "*", largeSize), index),
+                Build.infix(Build.infix(index, "-", largeTiles), "//", size),
+                Build.infix(index, "//", largeSize));
+        Expr refusal = new Expr.Template(
+                List.of("error('Argument for ntile must be greater than zero, not ' || ", ")"),
+                List.of(tiles),
+                Type.BIGINT);
+        return Build.when(Build.atMost(tiles, Expr.bigint(0)), refusal, Build.infix(tile, "+", Expr.bigint(1)));
+    }
+
+    private Expr percentRank() {
+        Expr rows = count(WHOLE);
+        return Build.when(
+                Build.atMost(rows, Expr.bigint(1)),
+                new Expr.Literal(Type.DOUBLE, "0"),
+                Build.divide(lessOne(rank()), lessOne(rows)));
+    }
+
+    private Expr count(WindowCall.Frame frame) {
+        return aggregate(AggregateCall.of(anyCount, "count_star"), frame).orElseThrow();
+    }
+
+    /** The frame over the pieces is the frame over the rows, without the piece itself, which the local call covers. */
+    private Optional<Expr> aggregate(AggregateCall call, WindowCall.Frame frame) {
+        return SplitCall.of(call, true, graph)
+                .map(split -> split.finish()
+                        .apply(Lists.map(
+                                split.partials(),
+                                partial -> partial.plus(
+                                        local(new WindowCall(partial.call(), frame, false))
+                                                .ref(),
+                                        carry(
+                                                partial.merging(summary(partial.call()), graph),
+                                                frame,
+                                                WindowCall.Exclusion.CURRENT_ROW)))));
+    }
+
+    private Optional<Expr> neighbour(WindowCall call) {
+        List<Expr> arguments = call.call().arguments();
+        long distance = 1;
+        if (arguments.size() > 1) {
+            if (!(arguments.get(1) instanceof Expr.Literal(Type _, String text))
+                    || text == null
+                    || !text.matches("\\d{1,9}")) {
+                return Optional.empty();
+            }
+            distance = Long.parseLong(text);
+        }
+        if (distance > FURTHEST_NEIGHBOUR) {
+            return Optional.empty();
+        }
+        WindowCall across =
+                withResult(call, graph.copies(List.of(call.result())).getFirst());
+        neighbours.add(new Neighbour(across, distance));
+        Expr nearEnd = call.function().equals("lag") ? nearStart(distance) : nearEnd(distance);
+        // The rim's rows carry a mark, since NULL is a value like any other here.
+        return Optional.of(Build.when(
+                Expr.and(List.of(nearEnd, new Expr.Not(new Expr.IsNull(anyCount.ref())))),
+                across.result().ref(),
+                local(call).ref()));
+    }
+
+    private Expr nearStart(long distance) {
+        return Build.atMost(position().ref(), Expr.bigint(distance));
+    }
+
+    private Expr nearEnd(long distance) {
+        Expr after = Build.infix(
+                local(new WindowCall(countAll(), WHOLE, false)).ref(),
+                "-",
+                position().ref());
+        return Build.atMost(after, Expr.bigint(distance - 1));
+    }
+
+    /** Whether a row is on the rim of its piece, where a lag or lead reaches across, or can be reached. */
+    Expr onRim() {
+        long distance = neighbours.stream().mapToLong(Neighbour::distance).max().orElseThrow();
+        return Expr.or(List.of(nearStart(distance), nearEnd(distance)));
+    }
+
+    /** The column that the results expect to be NULL unless the row came back from the rim. */
+    Column rimMark() {
+        return anyCount;
+    }
+
+    /** A row's place in its piece, from 1. */
+    Column position() {
+        return local(WindowCall.of(anyCount, "row_number"));
+    }
+
+    private Column localRank(String function) {
+        mindsPeers = true;
+        return local(WindowCall.of(anyCount, function));
+    }
+
+    private Column local(WindowCall call) {
+        Column blank = new Column(-1, "", call.result().type());
+        return computed.computeIfAbsent(withResult(call, blank), _ -> {
+            local.add(withResult(call, graph.column("local_" + call.function(), blank.type())));
+            return local.getLast().result();
+        });
+    }
+
+    private Column summary(AggregateCall call) {
+        Column blank = new Column(-1, "", call.result().type());
+        return summarised.computeIfAbsent(withResult(call, blank), _ -> {
+            summaries.add(withResult(call, graph.column("piece_" + call.function(), blank.type())));
+            return summaries.getLast().result();
+        });
+    }
+
+    private Expr carriedRows(WindowCall.Frame frame, WindowCall.Exclusion exclusion) {
+        return carry(sum(summary(countAll())), frame, exclusion);
+    }
+
+    private Expr carry(AggregateCall call, WindowCall.Frame frame, WindowCall.Exclusion exclusion) {
+        boolean byPeer = frame.unit() != WindowCall.Unit.ROWS
+                && (frame.start().kind() == WindowCall.BoundKind.CURRENT_ROW
+                        || frame.end().kind() == WindowCall.BoundKind.CURRENT_ROW);
+        mindsPeers |= byPeer;
+        WindowCall.Unit unit = byPeer ? WindowCall.Unit.RANGE : WindowCall.Unit.ROWS;
+        (byPeer ? carriesByPeer : carriesByRow)
+                .add(new WindowCall(call, new WindowCall.Frame(unit, frame.start(), frame.end(), exclusion), false));
+        return call.result().ref();
+    }
+
+    private AggregateCall sum(Column counts) {
+        return AggregateCall.of(graph.column("carry", Type.HUGEINT), "sum", counts.ref());
+    }
+
+    private AggregateCall countAll() {
+        return AggregateCall.of(graph.column("rows", Type.BIGINT), "count_star");
+    }
+
+    private static Expr lessOne(Expr value) {
+        return Build.infix(value, "-", Expr.bigint(1));
+    }
+
+    private static boolean isOpenEnded(WindowCall.Frame frame) {
+        return frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
+                && frame.start().offset() == null
+                && frame.end().offset() == null;
+    }
+
+    private static WindowCall.Frame frame(WindowCall.Unit unit, WindowCall.BoundKind end) {
+        return new WindowCall.Frame(
+                unit,
+                WindowCall.Frame.DEFAULT.start(),
+                new WindowCall.Bound(end, null),
+                WindowCall.Exclusion.NO_OTHERS);
+    }
+
+    private static WindowCall withResult(WindowCall call, Column result) {
+        return new WindowCall(withResult(call.call(), result), call.frame(), call.ignoreNulls());
+    }
+
+    private static AggregateCall withResult(AggregateCall call, Column result) {
+        return new AggregateCall(
+                result, call.function(), call.arguments(), call.distinct(), call.filter(), call.orderBy());
+    }
+
+    List<WindowCall> local() {
+        return List.copyOf(local);
+    }
+
+    List<AggregateCall> summaries() {
+        return List.copyOf(summaries);
+    }
+
+    /** Over the pieces in their order. */
+    List<WindowCall> carriesByRow() {
+        return List.copyOf(carriesByRow);
+    }
+
+    /** Over the pieces, with the parts of one group of peers as peers. */
+    List<WindowCall> carriesByPeer() {
+        return List.copyOf(carriesByPeer);
+    }
+
+    List<Neighbour> neighbours() {
+        return List.copyOf(neighbours);
+    }
+
+    List<Assignment> results() {
+        return List.copyOf(results);
+    }
+
+    /** Whether it matters which rows are peers. If not, all of a key's rows in one task are one piece. */
+    boolean mindsPeers() {
+        return mindsPeers;
+    }
+
+    /** Whether a piece can be summarised only once it is sorted, and not by the tasks that send it. */
+    boolean summarisesLocalResults() {
+        return summarisesLocalResults;
+    }
+}
