@@ -16,7 +16,9 @@ record ExprWriter(int taskIndex) {
 
     String write(Expr expr) {
         return switch (expr) {
-            case Expr.Ref e -> Sql.name(e.column());
+            // A task may be handed JSON as plain text, which to_json and its kin would quote.
+            case Expr.Ref e ->
+                e.type().sql().contains("JSON") ? cast(Sql.name(e.column()), e.type()) : Sql.name(e.column());
             case Expr.Literal e -> cast(e.text() == null ? "NULL" : Sql.literal(e.text()), e.of());
             case Expr.Call e -> cast(function(e.function()) + "(" + list(e.arguments()) + ")", e.result());
             case Expr.Cast e -> (e.tryCast() ? "TRY_" : "") + cast(write(e.input()), e.to());
@@ -45,14 +47,11 @@ record ExprWriter(int taskIndex) {
 
     /** The clause with a space before it, or nothing. */
     static String orderBy(List<SortKey> order) {
-        return order.isEmpty()
-                ? ""
-                : " ORDER BY "
-                        + Sql.commas(
-                                order,
-                                key -> Sql.name(key.column())
-                                        + (key.descending() ? " DESC" : " ASC")
-                                        + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"));
+        return order.isEmpty() ? "" : " ORDER BY " + Sql.commas(order, key -> Sql.name(key.column()) + direction(key));
+    }
+
+    static String direction(SortKey key) {
+        return (key.descending() ? " DESC" : " ASC") + (key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
     }
 
     static String cast(String sql, Type type) {

@@ -138,10 +138,11 @@ public final class SqlWriter {
         List<String> renamed = new ArrayList<>();
         for (int i = 0; i < opaque.tables().size(); i++) {
             Rel table = opaque.tables().get(i);
-            // Two levels, so that a user's table name cannot hide one that served SQL reads.
+            // Sorted, so that the result does not depend on the order of arrival. In two levels, so that a user's table
+            // name cannot hide one that served SQL reads.
             inputs.add("\"opaque input " + i + "\" AS MATERIALIZED (SELECT "
                     + Sql.commas(table.columns(), column -> Sql.name(column) + " AS " + Sql.identifier(column.name()))
-                    + from(table) + ")");
+                    + from(table) + " ORDER BY ALL)");
             renamed.add(Sql.identifier(opaque.names().get(i)) + " AS (FROM \"opaque input " + i + "\")");
         }
         inputs.addAll(renamed);

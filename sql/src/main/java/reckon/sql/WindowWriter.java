@@ -20,8 +20,8 @@ import reckon.plan.WindowCall.Unit;
  * restated in rows.
  */
 record WindowWriter(Rel.Window window, ExprWriter expressions) {
-    private static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
-    private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
+    static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
+    static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
     private static final Set<String> IN_ANY_ORDER = Set.of("count", "count_star", "min", "max", "bool_and", "bool_or");
     private static final Set<String> SUMS = Set.of("sum", "avg");
 

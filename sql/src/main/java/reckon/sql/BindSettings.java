@@ -1,0 +1,12 @@
+package reckon.sql;
+
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * What a pipeline's meaning depends on besides its text and its input.
+ *
+ * @param variables the values of {@code getvariable}
+ * @param admitted the value of {@code now()}
+ */
+public record BindSettings(Map<String, String> variables, Instant admitted, String timeZone) {}

@@ -1,0 +1,58 @@
+package reckon.sql;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+
+/** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
+public final class Binder {
+    /** DuckDB recurses on the caller's stack, and an overflow there ends the process. */
+    private static final long STACK_BYTES = 256L << 20;
+
+    private Binder() {}
+
+    /**
+     * @param sources pins the files of a source. It is called once for each distinct one, on another thread, while this
+     *     call waits.
+     * @throws ReckonException that names the file, the line and the cause
+     */
+    public static Pipeline bind(
+            String fileName, String sql, BindSettings settings, Function<SourceSpec, Source> sources) {
+        try {
+            return CompletableFuture.supplyAsync(
+                            () -> bindHere(fileName, sql, settings, sources),
+                            task -> Thread.ofPlatform()
+                                    .name("binder")
+                                    .daemon()
+                                    .stackSize(STACK_BYTES)
+                                    .start(task))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private static Pipeline bindHere(
+            String fileName, String sql, BindSettings settings, Function<SourceSpec, Source> sources) {
+        int line = 1;
+        try (Session session = Session.open(settings.timeZone())) {
+            List<Definition> definitions = Script.parse(sql);
+            StatementBinder binder = new StatementBinder(session, settings, sources, definitions);
+            for (Definition definition : definitions) {
+                line = definition.line();
+                binder.bind(definition);
+            }
+            line = 1;
+            return binder.pipeline();
+        } catch (Refusal refusal) {
+            throw refusal.in(fileName, line);
+        } catch (ReckonException e) {
+            throw new ReckonException(e.kind(), fileName + ":" + line + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package reckon.sql;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import tools.jackson.databind.JsonNode;
+
+/** The functions that read the clock, stopped at the run's admission. */
+record Clock(Instant admitted) {
+    private static final Map<String, Kind> FUNCTIONS = Map.ofEntries(
+            Map.entry("now", Kind.TIMESTAMPTZ),
+            Map.entry("current_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("get_current_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("transaction_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("today", Kind.DATE),
+            Map.entry("current_date", Kind.DATE),
+            Map.entry("localtimestamp", Kind.TIMESTAMP),
+            Map.entry("current_localtimestamp", Kind.TIMESTAMP),
+            Map.entry("localtime", Kind.TIME),
+            Map.entry("current_localtime", Kind.TIME),
+            Map.entry("current_time", Kind.TIMETZ),
+            Map.entry("get_current_time", Kind.TIMETZ));
+    private static final Set<String> KEYWORDS =
+            Set.of("current_timestamp", "current_date", "current_time", "localtimestamp", "localtime");
+
+    static boolean isRead(JsonNode call) {
+        String function = Nodes.function(call);
+        return FUNCTIONS.containsKey(function)
+                || (function.equals("age") && call.path("children").size() == 1);
+    }
+
+    /** The value of a function without arguments, if it reads the clock. */
+    Optional<Expr> value(String function) {
+        return Optional.ofNullable(FUNCTIONS.get(function)).map(this::as);
+    }
+
+    Expr as(Kind kind) {
+        if (kind == Kind.TIMESTAMPTZ) {
+            String text = admitted.truncatedTo(ChronoUnit.MICROS).toString();
+            return new Expr.Cast(new Expr.Literal(Type.VARCHAR, text), Type.of(kind), false);
+        }
+        return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);
+    }
+
+    /** Stops the clock in SQL that runs as text. */
+    List<Fragment.Edit> edits(Fragment query) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int index = 0; index < query.size(); index++) {
+            Token token = query.at(index);
+            boolean called = query.at(index + 1).is("(") && query.at(index + 2).is(")");
+            Optional<Expr> value = value(token.name());
+            if (value.isPresent() && (called || (KEYWORDS.contains(token.name()) && token.is(token.name())))) {
+                edits.add(new Fragment.Edit(index, called ? index + 2 : index, SqlWriter.expression(value.get(), 0)));
+            }
+        }
+        return edits;
+    }
+}

@@ -1,0 +1,31 @@
+package reckon.sql;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One statement of a pipeline.
+ *
+ * @param columns the names in its column list, if it has one
+ * @param body its query, or all of a macro's statement
+ */
+record Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
+    enum Kind {
+        VIEW,
+        TEMP_TABLE,
+        TABLE,
+        MACRO,
+        CHECK
+    }
+
+    /** Names are not case-sensitive. */
+    String key() {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    /** The query with the column list applied, and with repeated names told apart as a table would. */
+    String select(String query) {
+        return "SELECT * FROM (" + query + "\n) statement"
+                + (columns.isEmpty() ? "" : "(" + Sql.commas(columns, Sql::identifier) + ")");
+    }
+}

@@ -1,0 +1,78 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** A run of tokens of a pipeline file. */
+record Fragment(String file, List<Token> tokens) {
+    private static final Token END = new Token(Token.Kind.SYMBOL, "the end", 0, 0, 0);
+
+    /** Text to stand for the tokens from {@code first} to {@code last}, both included. */
+    record Edit(int first, int last, String replacement) {}
+
+    /** Past either end, a token that matches nothing. */
+    Token at(int index) {
+        return index >= 0 && index < tokens.size() ? tokens.get(index) : END;
+    }
+
+    int size() {
+        return tokens.size();
+    }
+
+    int line() {
+        return at(0).line();
+    }
+
+    Fragment slice(int from, int to) {
+        return new Fragment(file, tokens.subList(Math.min(from, to), to));
+    }
+
+    /** The name, in lower case, of the function that is called here, or empty. */
+    String callAt(int index) {
+        return at(index + 1).is("(") ? at(index).name() : "";
+    }
+
+    /** The index of the bracket that closes the one here. */
+    int closing(int opening) {
+        int index = opening;
+        for (int depth = at(index).nesting(); depth > 0; depth += at(index).nesting()) {
+            index++;
+        }
+        return index;
+    }
+
+    /** What stands between the commas inside the bracket that opens here. */
+    List<Fragment> items(int opening) {
+        List<Fragment> items = new ArrayList<>();
+        int closing = closing(opening);
+        int start = opening + 1;
+        for (int index = start; index < closing; index = closing(index) + 1) {
+            if (at(index).is(",")) {
+                items.add(slice(start, index));
+                start = index + 1;
+            }
+        }
+        if (start < closing) {
+            items.add(slice(start, closing));
+        }
+        return items;
+    }
+
+    String text() {
+        return text(List.of());
+    }
+
+    /** The edits must not overlap. Line breaks that they cover are kept, so that errors still name the right line. */
+    String text(List<Edit> edits) {
+        StringBuilder text = new StringBuilder();
+        int copied = at(0).start();
+        for (Edit edit :
+                edits.stream().sorted(Comparator.comparingInt(Edit::first)).toList()) {
+            text.append(file, copied, at(edit.first()).start()).append(edit.replacement());
+            text.repeat('\n', at(edit.last()).line() - at(edit.first()).line());
+            copied = at(edit.last()).end();
+        }
+        return text.append(file, copied, at(size() - 1).end()).toString();
+    }
+}

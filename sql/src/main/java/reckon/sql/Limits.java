@@ -1,0 +1,12 @@
+package reckon.sql;
+
+/** How large a pipeline may be. Past these, DuckDB's recursion or ours could overflow a worker's stack. */
+final class Limits {
+    static final int CHARACTERS = 1_000_000;
+    static final int STATEMENTS = 2_000;
+    static final int BRACKET_DEPTH = 100;
+    static final int EXPRESSION_DEPTH = 200;
+    static final int OPERATOR_DEPTH = 200;
+
+    private Limits() {}
+}

@@ -1,0 +1,90 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.plan.Rel.JoinKind;
+
+/**
+ * {@code Filter(mark, MARK join)} becomes a SEMI join, and {@code Filter(NOT mark, MARK join)} an ANTI join if the mark
+ * is never NULL. NOT IN stays as it is: one NULL on its right side leaves no row.
+ */
+final class MarkJoins {
+    private MarkJoins() {}
+
+    static Expr isTrue(Expr predicate) {
+        return new Expr.Compare(Expr.Comparison.NOT_DISTINCT, predicate, Expr.Literal.TRUE);
+    }
+
+    static Rel simplify(Rel rel) {
+        Rel simplified = rel.mapInputs(MarkJoins::simplify);
+        if (!(simplified instanceof Rel.Filter filter)) {
+            return simplified;
+        }
+        Rel input = filter.input();
+        List<Expr> rest = new ArrayList<>();
+        for (Expr term : filter.predicate().conjuncts()) {
+            Rel decided = switch (term) {
+                case Expr.Ref(Column mark) -> decide(input, mark, true);
+                case Expr.Not(Expr.Ref(Column mark)) -> decide(input, mark, false);
+                default -> null;
+            };
+            if (decided == null) {
+                rest.add(term);
+            } else {
+                input = decided;
+            }
+        }
+        return rest.isEmpty() ? input : new Rel.Filter(input, Expr.and(rest));
+    }
+
+    /** Only the rows whose mark has this value, or null if no join below can drop the others. */
+    private static @Nullable Rel decide(Rel rel, Column mark, boolean value) {
+        return switch (rel) {
+            case Rel.Join join when mark.equals(join.mark()) -> replace(join, mark, value);
+            case Rel.Join join
+            when join.kind() != JoinKind.FULL -> {
+                Rel left = decide(join.left(), mark, value);
+                yield left == null
+                        ? null
+                        : new Rel.Join(join.kind(), left, join.right(), join.keys(), join.condition(), join.mark());
+            }
+            case Rel.Filter filter -> {
+                Rel input = decide(filter.input(), mark, value);
+                yield input == null ? null : new Rel.Filter(input, filter.predicate());
+            }
+            case Rel.Project project -> {
+                for (Assignment assignment : project.assignments()) {
+                    if (assignment.column().equals(mark) && assignment.value() instanceof Expr.Ref(Column source)) {
+                        Rel input = decide(project.input(), source, value);
+                        yield input == null ? null : new Rel.Project(input, project.assignments());
+                    }
+                }
+                yield null;
+            }
+            default -> null;
+        };
+    }
+
+    private static @Nullable Rel replace(Rel.Join join, Column mark, boolean value) {
+        List<Expr> terms = join.condition().conjuncts();
+        boolean neverNull = join.keys().stream().allMatch(Rel.JoinKey::nullsEqual)
+                && terms.stream().noneMatch(term -> withoutIsTrue(term).equals(term));
+        if (!value && !neverNull) {
+            return null;
+        }
+        Expr condition = Expr.and(terms.stream().map(MarkJoins::withoutIsTrue).toList());
+        return Relation.extend(
+                new Rel.Join(
+                        value ? JoinKind.SEMI : JoinKind.ANTI, join.left(), join.right(), join.keys(), condition, null),
+                List.of(new Assignment(mark, value ? Expr.Literal.TRUE : Expr.Literal.FALSE)));
+    }
+
+    private static Expr withoutIsTrue(Expr term) {
+        return term instanceof Expr.Compare compare && term.equals(isTrue(compare.left())) ? compare.left() : term;
+    }
+}

@@ -1,0 +1,90 @@
+package reckon.sql;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import reckon.plan.Pipeline.Role;
+import tools.jackson.databind.JsonNode;
+
+/** What each name of a pipeline stands for. Of the tables that replace one another, only the last is published. */
+final class Names {
+    private final Steps steps;
+    private final Map<String, Definition> last = new HashMap<>();
+    private final Map<String, Definition> current = new HashMap<>();
+    private final Map<String, String> readingViews = new HashMap<>();
+
+    Names(List<Definition> definitions, Steps steps) {
+        this.steps = steps;
+        for (Definition definition : definitions) {
+            if (isTableOrView(definition) && last.put(definition.key(), definition) == null) {
+                steps.claim(definition.name());
+            }
+        }
+    }
+
+    void define(Definition definition) {
+        if (definition.kind() == Definition.Kind.CHECK) {
+            return;
+        }
+        String name = definition.name();
+        boolean isMacro = definition.kind() == Definition.Kind.MACRO;
+        if (isMacro && List.of("next_number", "getvariable", "hash").contains(definition.key())) {
+            throw new Refusal(name + " is built in, and cannot be defined again");
+        }
+        Definition earlier = current.put((isMacro ? "macro " : "table ") + definition.key(), definition);
+        if (earlier == null) {
+            return;
+        }
+        if (isMacro || !definition.replaces() || earlier.kind() != definition.kind()) {
+            throw new Refusal(name + " is already defined at line " + earlier.line());
+        }
+        // DuckDB would let the view see the new rows from here on, so its readers would not all see the same.
+        if (readingViews.containsKey(definition.key())) {
+            throw new Refusal(
+                    name + " cannot be replaced, because the view " + readingViews.get(definition.key()) + " reads it");
+        }
+    }
+
+    void noteReads(Definition definition, JsonNode plan) {
+        if (definition.kind() != Definition.Kind.VIEW) {
+            return;
+        }
+        for (JsonNode node : Nodes.all(plan)) {
+            if (Nodes.function(node).equals("seq_scan")) {
+                String read = PlanReader.table(node).toLowerCase(Locale.ROOT);
+                if (read.equals(definition.key())) {
+                    throw new Refusal("the view " + definition.name() + " reads itself");
+                }
+                readingViews.putIfAbsent(read, definition.name());
+            }
+        }
+    }
+
+    String step(Definition definition) {
+        return isLast(definition) ? definition.name() : steps.claim(definition.name());
+    }
+
+    Role role(Definition definition) {
+        if (definition.kind() == Definition.Kind.CHECK) {
+            return Role.CHECK;
+        }
+        return definition.kind() == Definition.Kind.TABLE && isLast(definition) ? Role.OUTPUT : Role.VIEW;
+    }
+
+    /** Whether a folder of the path is named exactly like one of this pipeline's outputs. */
+    boolean isOutputIn(String path) {
+        List<String> folders = Arrays.asList(path.split("/"));
+        return last.values().stream()
+                .anyMatch(table -> table.kind() == Definition.Kind.TABLE && folders.contains(table.name()));
+    }
+
+    private boolean isLast(Definition definition) {
+        return definition.equals(last.get(definition.key()));
+    }
+
+    private static boolean isTableOrView(Definition definition) {
+        return definition.kind() != Definition.Kind.MACRO && definition.kind() != Definition.Kind.CHECK;
+    }
+}

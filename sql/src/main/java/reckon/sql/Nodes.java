@@ -1,0 +1,51 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Reads the JSON in which DuckDB describes queries. It leaves out fields that have their default value. */
+final class Nodes {
+    private Nodes() {}
+
+    static String text(JsonNode node, String field) {
+        JsonNode value = node.path(field);
+        return value.isString() ? value.stringValue() : "";
+    }
+
+    static boolean flag(JsonNode node, String field) {
+        return node.path(field).asBoolean(false);
+    }
+
+    static String type(JsonNode node) {
+        return text(node, "type");
+    }
+
+    /** The name of the scalar, aggregate or table function that the node calls, or empty. */
+    static String function(JsonNode node) {
+        JsonNode path = node.path("qname").path("path");
+        return path.isEmpty() ? "" : path.get(path.size() - 1).asString();
+    }
+
+    static JsonNode child(JsonNode node, int index) {
+        return node.path("children").path(index);
+    }
+
+    static List<JsonNode> list(JsonNode node, String field) {
+        return node.path(field).valueStream().toList();
+    }
+
+    /** Every object in the tree, parents first. */
+    static List<JsonNode> all(JsonNode root) {
+        List<JsonNode> objects = new ArrayList<>();
+        collect(root, objects);
+        return objects;
+    }
+
+    private static void collect(JsonNode node, List<JsonNode> objects) {
+        if (node.isObject()) {
+            objects.add(node);
+        }
+        node.forEach(child -> collect(child, objects));
+    }
+}

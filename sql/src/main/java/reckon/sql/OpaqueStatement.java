@@ -1,0 +1,109 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.Type;
+import tools.jackson.databind.JsonNode;
+
+/** Wraps a statement that our operators cannot express, to run whole on one worker. */
+record OpaqueStatement(Context context, Tables tables, BindSettings settings) {
+    /** @param sources the edits that put stand-ins in place of the statement's files */
+    Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
+        List<JsonNode> nodes = Nodes.all(plan);
+        if (nodes.stream().anyMatch(ExprReader::isNextNumber)) {
+            throw cannotShare(construct, "next_number");
+        }
+        List<String> names = new ArrayList<>();
+        List<Rel> inputs = new ArrayList<>();
+        List<String> ordered = new ArrayList<>();
+        nodes.stream()
+                .filter(node -> Nodes.function(node).equals("seq_scan"))
+                .map(PlanReader::table)
+                .distinct()
+                .forEach(name -> {
+                    Relation table = tables.read(name);
+                    if (table.order().isEmpty()) {
+                        names.add(name);
+                        inputs.add(table.rel());
+                    } else {
+                        names.add(name + " unordered");
+                        inputs.add(withOrderColumns(table));
+                        ordered.add(inOrder(name, table));
+                    }
+                });
+        List<Column> slots = Nodes.list(plan, "expressions").stream()
+                .map(column -> context.columns().create(Nodes.text(column, "alias"), Types.of(column)))
+                .toList();
+        Column position = context.columns().create("position", Type.BIGINT);
+        String sql = (ordered.isEmpty() ? "" : "WITH " + String.join(", ", ordered) + " ")
+                + "SELECT *, row_number() OVER () FROM (" + definition.select(selfContained(definition.body(), sources))
+                + ")";
+        boolean makesChoice = nodes.stream()
+                .anyMatch(node -> Restrictions.CHOICES.contains(Nodes.function(node))
+                        || Nodes.type(node).equals("LOGICAL_SAMPLE"));
+        Rel opaque = new Rel.Opaque(
+                sql, names, inputs, Relation.concat(slots, List.of(position)), makesChoice, "it has " + construct);
+        checkRunsAlone(opaque, construct);
+        boolean sorts = nodes.stream().anyMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY"));
+        return new Relation(opaque, slots, sorts ? List.of(SortKey.ascending(position)) : List.of());
+    }
+
+    private Rel withOrderColumns(Relation table) {
+        List<Assignment> assignments = new ArrayList<>();
+        table.slots().forEach(slot -> assignments.add(Assignment.keep(slot)));
+        IntStream.range(0, table.order().size()).forEach(i -> {
+            Column key = table.order().get(i).column();
+            assignments.add(new Assignment(context.columns().create("sort key " + i, key.type()), key.ref()));
+        });
+        return new Rel.Project(table.rel(), assignments);
+    }
+
+    private static String inOrder(String name, Relation table) {
+        List<String> keys = IntStream.range(0, table.order().size())
+                .mapToObj(i -> "\"sort key " + i + "\""
+                        + ExprWriter.direction(table.order().get(i)))
+                .toList();
+        return Sql.identifier(name) + " AS MATERIALIZED (SELECT "
+                + Sql.commas(table.slots(), slot -> Sql.identifier(slot.name())) + " FROM "
+                + Sql.identifier(name + " unordered") + " ORDER BY " + String.join(", ", keys) + ")";
+    }
+
+    /** With the variables and the clock as literals. */
+    private String selfContained(Fragment query, List<Fragment.Edit> sources) {
+        List<Fragment.Edit> values = new ArrayList<>(context.clock().edits(query));
+        for (int index = 0; index < query.size(); index++) {
+            if (query.callAt(index).equals("getvariable")) {
+                String value = Restrictions.variable(
+                                settings.variables(), query.at(index + 2).text())
+                        .orElseThrow();
+                values.add(new Fragment.Edit(index, index + 3, ExprWriter.cast(Sql.literal(value), Type.VARCHAR)));
+            }
+        }
+        values.removeIf(value ->
+                sources.stream().anyMatch(source -> source.first() <= value.first() && value.last() <= source.last()));
+        return query.text(Relation.concat(sources, values));
+    }
+
+    /** A worker's database has none of the pipeline's macros or tables. */
+    private void checkRunsAlone(Rel opaque, String construct) {
+        JsonNode plan;
+        try (Session empty = Session.open(settings.timeZone())) {
+            plan = Rebinding.bind(empty, opaque);
+        } catch (Refusal e) {
+            throw cannotShare(construct, "a macro or a name with a schema (" + e.getMessage() + ")");
+        }
+        if (Nodes.all(plan).stream().anyMatch(Clock::isRead)) {
+            throw cannotShare(construct, "age() of one argument");
+        }
+    }
+
+    private static Refusal cannotShare(String construct, String other) {
+        return new Refusal("a statement with " + construct + " runs whole on one worker, and cannot also use " + other
+                + "; split it into two statements");
+    }
+}

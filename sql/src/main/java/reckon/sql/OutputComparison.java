@@ -1,0 +1,110 @@
+package reckon.sql;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import reckon.plan.ReckonException;
+
+/**
+ * How two sets of outputs differ. A set is a folder with one subfolder of Parquet files for each table. Equal tables
+ * have the same names, columns, types and rows, counting repeats.
+ *
+ * @param tables how many were expected
+ */
+public record OutputComparison(int tables, List<String> differences) {
+    public static OutputComparison of(Path expected, Path actual) {
+        try {
+            Path spill = Files.createTempDirectory("reckon-compare");
+            List<Path> folders = List.of(expected.toRealPath(), actual.toRealPath());
+            int threads = Runtime.getRuntime().availableProcessors();
+            try (Session session =
+                    new Session(Databases.open(new Databases.Settings(threads, 0, spill, "UTC", folders, "")))) {
+                return compare(session, folders.getFirst(), folders.getLast());
+            } finally {
+                PathUtils.deleteDirectory(spill);
+            }
+        } catch (IOException | SQLException e) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "cannot compare the outputs: " + e, e);
+        }
+    }
+
+    public boolean isEqual() {
+        return differences.isEmpty();
+    }
+
+    @Override
+    public String toString() {
+        return isEqual() ? "equal: " + tables + " tables" : String.join("; ", differences);
+    }
+
+    private static OutputComparison compare(Session session, Path expected, Path actual) throws IOException {
+        SortedSet<String> wanted = tables(expected);
+        SortedSet<String> found = tables(actual);
+        SortedSet<String> all = new TreeSet<>(wanted);
+        all.addAll(found);
+        List<String> differences = new ArrayList<>();
+        for (String table : all) {
+            String difference = wanted.contains(table) && found.contains(table)
+                    ? difference(session, expected.resolve(table), actual.resolve(table))
+                    : "on one side only";
+            if (!difference.isEmpty()) {
+                differences.add(table + ": " + difference);
+            }
+        }
+        if (wanted.isEmpty()) {
+            differences.add("no tables to compare");
+        }
+        return new OutputComparison(wanted.size(), List.copyOf(differences));
+    }
+
+    private static SortedSet<String> tables(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.filter(Files::isDirectory)
+                    .map(entry -> entry.getFileName().toString())
+                    .collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
+
+    private static String difference(Session session, Path expected, Path actual) {
+        try {
+            return difference(session, rows(expected), rows(actual));
+        } catch (Refusal unreadable) {
+            return String.valueOf(unreadable.getMessage());
+        }
+    }
+
+    private static String rows(Path table) {
+        String folder = table.toString().replaceAll("[*?\\[]", "[$0]");
+        return "read_parquet(" + Sql.literal(folder + "/*.parquet") + ", hive_partitioning = false)";
+    }
+
+    /** Empty if the two tables are equal. */
+    static String difference(Session session, String expected, String actual) {
+        String wanted = columns(session, expected);
+        String found = columns(session, actual);
+        if (!wanted.equals(found)) {
+            return "has " + found + ", not " + wanted;
+        }
+        String missing = surplus(session, expected, actual);
+        String extra = surplus(session, actual, expected);
+        return missing.equals("0") && extra.equals("0") ? "" : missing + " rows missing, " + extra + " rows extra";
+    }
+
+    private static String columns(Session session, String table) {
+        return String.valueOf(
+                session.column("SELECT column_name || ' ' || column_type FROM (DESCRIBE FROM " + table + ")"));
+    }
+
+    private static String surplus(Session session, String table, String other) {
+        return String.valueOf(
+                session.evaluate("SELECT count(*) FROM (FROM " + table + " EXCEPT ALL FROM " + other + ")"));
+    }
+}

@@ -1,0 +1,67 @@
+package reckon.sql;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import reckon.plan.Assignment;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks at admission that the SQL which workers will write for a plan binds. DuckDB rewrites some calls as it binds
+ * them, into forms that it does not accept as input.
+ */
+final class Rebinding {
+    /** Known to bind again, so that a statement with only these is not bound twice. */
+    private static final Set<String> PLAIN = Set.of(
+            "",
+            "seq_scan",
+            "__cast",
+            "=",
+            "!=",
+            "<",
+            "<=",
+            ">",
+            ">=",
+            "+",
+            "-",
+            "*",
+            "/",
+            "||",
+            "~~",
+            "!~~",
+            "round",
+            "hash",
+            "count",
+            "count_star",
+            "sum",
+            "avg",
+            "min",
+            "max");
+
+    private Rebinding() {}
+
+    static boolean isPlain(JsonNode plan) {
+        return Nodes.all(plan).stream()
+                .allMatch(node -> PLAIN.contains(Nodes.function(node))
+                        && !node.has("sql_range_start_boundary")
+                        && !node.has("sql_range_end_boundary"));
+    }
+
+    /** DuckDB's plan for the operators over empty inputs. */
+    static JsonNode bind(Session session, Rel rel) {
+        return session.plan(new SqlWriter(Rebinding::serve, 0).select(rel), 0);
+    }
+
+    private static Optional<String> serve(Rel rel) {
+        SqlWriter writer = new SqlWriter(Rebinding::serve, 0);
+        return switch (rel) {
+            case Rel.Scan _, Rel.Read _ -> Optional.of(writer.select(new Rel.Values(rel.columns(), List.of())));
+            case Rel.Numbering numbering ->
+                Optional.of(writer.select(Relation.extend(
+                        numbering.input(), List.of(new Assignment(numbering.result(), Expr.bigint(0))))));
+            default -> Optional.empty();
+        };
+    }
+}

@@ -1,0 +1,159 @@
+package reckon.sql;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
+
+/**
+ * Runs a pipeline in one DuckDB process, as written but for where its paths start. It shares no plan, operator or file
+ * reader with the engine, so that it can judge the engine's output.
+ *
+ * @param warehouse where {@code published/} leads; without one, to the input's folder of that name
+ * @param lastNumbers where each series stands
+ * @param viewsOnce computes each view once, even an unread one, instead of at each use: faster, and the same rows
+ */
+public record ReferenceRun(
+        Path input,
+        @Nullable Path warehouse,
+        Map<String, String> variables,
+        Map<String, Long> lastNumbers,
+        String timeZone,
+        int threads,
+        boolean viewsOnce) {
+    /** In UTC, on all cores, with each view computed once. */
+    public static ReferenceRun of(Path input, Map<String, String> variables, Map<String, Long> lastNumbers) {
+        return new ReferenceRun(
+                input, null, variables, lastNumbers, "UTC", Runtime.getRuntime().availableProcessors(), true);
+    }
+
+    /**
+     * Writes one subfolder of {@code out} for each table, and spills beside them.
+     *
+     * @return the names of the tables
+     */
+    public List<String> run(String fileName, String sql, Path out) {
+        try {
+            Path target = Files.createDirectories(out).toRealPath();
+            // A folder such as day=2027-01-04 above the input would become a column, so files are read through links.
+            Path links = Files.createTempDirectory("reckon-reference");
+            Path spill = target.resolve(".spill-" + links.getFileName());
+            try {
+                return run(fileName, sql, target, links, spill);
+            } finally {
+                for (Path link : List.of(links.resolve("input"), links.resolve("published"), links)) {
+                    Files.deleteIfExists(link);
+                }
+                if (Files.exists(spill)) {
+                    PathUtils.deleteDirectory(spill);
+                }
+            }
+        } catch (IOException | SQLException e) {
+            throw new ReckonException(ReckonException.Kind.DATA, "the reference run failed: " + e, e);
+        }
+    }
+
+    private List<String> run(String fileName, String sql, Path out, Path links, Path spill)
+            throws IOException, SQLException {
+        if (!Files.isDirectory(input)) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the input " + input + " is not a folder");
+        }
+        Path published = Objects.requireNonNullElse(warehouse, input.resolve("published"));
+        Files.createSymbolicLink(links.resolve("input"), input.toRealPath());
+        Files.createSymbolicLink(links.resolve("published"), published.toAbsolutePath());
+        List<Path> folders = List.of(input.toRealPath(), links.resolve("input"), links.resolve("published"), out);
+        int line = 1;
+        ReckonException.Kind kind = ReckonException.Kind.USAGE;
+        try (Session session =
+                new Session(Databases.open(new Databases.Settings(threads, 0, spill, timeZone, folders, "")))) {
+            List<Definition> definitions = Script.parse(sql);
+            definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
+            kind = ReckonException.Kind.DATA;
+            session.setVariables(variables);
+            session.execute(nextNumber());
+            for (Definition definition : definitions) {
+                line = definition.line();
+                execute(session, definition, links);
+            }
+            return write(session, out);
+        } catch (Refusal refusal) {
+            throw new ReckonException(kind, refusal.in(fileName, line).getMessage());
+        }
+    }
+
+    private String nextNumber() {
+        String last = new TreeMap<>(lastNumbers)
+                .entrySet().stream()
+                        .map(series -> " WHEN series = " + Sql.literal(series.getKey()) + " THEN " + series.getValue())
+                        .collect(Collectors.joining());
+        return "CREATE TEMP MACRO next_number(series, n) AS CAST(n + CASE WHEN series IS NULL"
+                + " THEN error('the series of next_number is NULL')" + last + " ELSE 0 END AS BIGINT)";
+    }
+
+    private void execute(Session session, Definition definition, Path links) {
+        String body = definition
+                .body()
+                .text(new FileReads(session)
+                        .in(definition).stream()
+                                .map(read -> read.replaceWith(read(session, read.spec(), links)))
+                                .toList());
+        session.execute(
+                switch (definition.kind()) {
+                    case MACRO -> body;
+                    case CHECK -> "CREATE OR REPLACE TEMP TABLE \"last check\" AS " + definition.select(body);
+                    case TABLE -> create("TABLE", definition, body);
+                    case TEMP_TABLE -> create("TEMP TABLE", definition, body);
+                    case VIEW -> create(viewsOnce ? "TEMP TABLE" : "VIEW", definition, body);
+                });
+    }
+
+    private static String create(String kind, Definition definition, String body) {
+        return "CREATE " + (definition.replaces() ? "OR REPLACE " : "") + kind + " " + Sql.identifier(definition.name())
+                + (definition.columns().isEmpty() ? "" : "(" + Sql.commas(definition.columns(), Sql::identifier) + ")")
+                + " AS " + body;
+    }
+
+    private static String read(Session session, SourceSpec spec, Path links) {
+        String root = links.resolve(spec.published() ? "published" : "input") + "/";
+        String paths = Sql.list(spec.globs().stream().map(glob -> root + glob).toList());
+        SortedMap<String, String> options = new TreeMap<>(spec.options());
+        String declared = spec.published() ? options.remove("columns") : null;
+        if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
+            return "(SELECT unnest(json_transform('{}', to_json(" + declared + "))) LIMIT 0)";
+        }
+        String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths
+                + options.entrySet().stream()
+                        .map(option -> ", " + Sql.identifier(option.getKey()) + " = " + option.getValue())
+                        .collect(Collectors.joining())
+                + ")";
+        if (!"true".equals(options.get("filename"))) {
+            return call;
+        }
+        String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
+        return "(SELECT * REPLACE (" + prefix + " || filename[length(" + Sql.literal(root)
+                + ") + 1:] AS filename) FROM " + call + ")";
+    }
+
+    private static List<String> write(Session session, Path out) throws IOException {
+        List<String> tables =
+                session.column("SELECT table_name FROM duckdb_tables() WHERE NOT temporary ORDER BY 1").stream()
+                        .map(String::valueOf)
+                        .toList();
+        for (String table : tables) {
+            Path file = Files.createDirectories(out.resolve(table)).resolve("reference.parquet");
+            session.execute(
+                    "COPY " + Sql.identifier(table) + " TO " + Sql.literal(file.toString()) + " (FORMAT parquet)");
+        }
+        return tables;
+    }
+}

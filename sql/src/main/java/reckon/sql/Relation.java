@@ -1,0 +1,78 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.Type;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Our operators for a part of DuckDB's plan.
+ *
+ * @param slots the column at each position of that part's result; one may stand at several
+ * @param order the order in which one DuckDB process would deliver the rows, as far as SQL fixes it. Our operators keep
+ *     none, so its columns travel along, also where SQL has dropped them, for a LIMIT or {@code list()} to sort by.
+ */
+record Relation(Rel rel, List<Column> slots, List<SortKey> order) {
+    /** DuckDB scans it when a query needs no column, as for {@code count(*)}. */
+    static final Column ROW_ID = new Column(-1, "rowid", Type.BIGINT);
+
+    static Relation of(Rel rel) {
+        return new Relation(rel, rel.columns(), List.of());
+    }
+
+    static Column slot(List<Column> slots, int index) {
+        Column column = slots.get(index);
+        if (column.equals(ROW_ID)) {
+            throw new Refusal("rowid is not supported; use row_number() with an ORDER BY");
+        }
+        return column;
+    }
+
+    static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+        return Stream.<T>concat(first.stream(), second.stream()).toList();
+    }
+
+    Relation with(Rel newRel) {
+        return new Relation(newRel, slots, order);
+    }
+
+    Relation withSlots(List<Column> newSlots) {
+        return new Relation(rel, newSlots, order);
+    }
+
+    /** Applies one of DuckDB's projection maps, of which an empty one keeps everything. */
+    Relation select(JsonNode positions) {
+        return positions.isEmpty()
+                ? this
+                : withSlots(positions
+                        .valueStream()
+                        .map(position -> slots.get(position.asInt()))
+                        .toList());
+    }
+
+    /** The columns of the slots and of the order, once each. */
+    SequencedSet<Column> needed() {
+        SequencedSet<Column> needed = new LinkedHashSet<>(slots);
+        order.forEach(key -> needed.add(key.column()));
+        needed.remove(ROW_ID);
+        return needed;
+    }
+
+    /** The input's columns, then more. */
+    static Rel extend(Rel input, List<Assignment> more) {
+        if (more.isEmpty()) {
+            return input;
+        }
+        List<Assignment> assignments = new ArrayList<>();
+        input.columns().forEach(column -> assignments.add(Assignment.keep(column)));
+        assignments.addAll(more);
+        return new Rel.Project(input, List.copyOf(assignments));
+    }
+}

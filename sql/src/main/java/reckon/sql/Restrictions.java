@@ -1,0 +1,93 @@
+package reckon.sql;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
+/** Keeps a pipeline a function of its input, its variables and its admission. */
+final class Restrictions {
+    /** Their results differ from row to row. */
+    static final Set<String> CHOICES = Set.of("random", "uuid", "uuidv4", "uuidv7", "gen_random_uuid");
+
+    private static final Set<String> TABLE_FUNCTIONS =
+            Set.of("seq_scan", "range", "generate_series", "unnest", "repeat", "repeat_row", "json_each", "json_tree");
+    /** These act while they are bound, or leave no trace in the plan. */
+    private static final Pattern REFUSED_AS_WRITTEN = Pattern.compile(
+            "read_(n?d?json.*|text|blob|duckdb|single_.*|xlsx)|parquet_(.*metadata|schema|bloom_probe)|sniff_csv"
+                    + "|current_setting|getenv|query|json_execute_serialized_sql|json_serialize_plan"
+                    + "|(en|dis)able_(logging|profiling)|arrow_scan.*|.*_external_resource(_type)?");
+
+    private static final Pattern ENVIRONMENT = Pattern.compile(
+            "current_(connection_id|query|query_id|transaction_id)|txid_current|(next|curr|set)val|setseed|sleep_ms"
+                    + "|stats|vector_type|write_log");
+
+    private Restrictions() {}
+
+    static void checkText(Fragment text, Map<String, String> variables) {
+        for (int index = 0; index < text.size(); index++) {
+            String function = text.callAt(index);
+            int line = text.at(index).line();
+            // "query" is also a likely name for a CTE with a column list.
+            boolean mayBeAlias =
+                    function.equals("query") && !text.at(index + 2).name().isEmpty();
+            if (REFUSED_AS_WRITTEN.matcher(function).matches() && !mayBeAlias) {
+                throw new Refusal(line, refused(function));
+            }
+            if (function.equals("getvariable")) {
+                Token name = text.at(index + 2);
+                if (name.kind() != Token.Kind.STRING || !text.at(index + 3).is(")")) {
+                    throw new Refusal(line, "getvariable takes a plain name in quotes, as in getvariable('day')");
+                }
+                if (variable(variables, name.text()).isEmpty()) {
+                    throw new Refusal(
+                            line, "the variable " + name.text() + " is not set; give --set " + name.text() + "=...");
+                }
+            }
+        }
+    }
+
+    static Optional<String> variable(Map<String, String> variables, String name) {
+        String key = name.toLowerCase(Locale.ROOT);
+        var values = variables.entrySet().stream()
+                .filter(variable -> variable.getKey().toLowerCase(Locale.ROOT).equals(key))
+                .map(Map.Entry::getValue)
+                .toList();
+        if (values.size() > 1) {
+            throw new Refusal("the variable " + name + " is set twice; its name is not case-sensitive");
+        }
+        return values.stream().findFirst();
+    }
+
+    static void checkPlan(JsonNode plan) {
+        for (JsonNode node : Nodes.all(plan)) {
+            String function = Nodes.function(node);
+            if (Nodes.type(node).equals("LOGICAL_GET")
+                    ? !TABLE_FUNCTIONS.contains(function)
+                    : !function.isEmpty() && ENVIRONMENT.matcher(function).matches()) {
+                throw new Refusal(refused(function));
+            }
+        }
+    }
+
+    /** An argument of read_parquet or read_csv is evaluated before any row exists. */
+    static void checkArgument(JsonNode plan) {
+        checkPlan(plan);
+        for (JsonNode node : Nodes.all(plan)) {
+            String function = Nodes.function(node);
+            if (function.equals("seq_scan")) {
+                throw new Refusal("it reads a table");
+            }
+            if (CHOICES.contains(function) || Clock.isRead(node)) {
+                throw new Refusal("it calls " + function + "; pass the value with --set");
+            }
+        }
+    }
+
+    private static String refused(String function) {
+        return function + " is not supported: a pipeline sees only its variables and the run's input,"
+                + " through read_parquet and read_csv";
+    }
+}

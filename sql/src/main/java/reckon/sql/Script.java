@@ -1,0 +1,158 @@
+package reckon.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Splits a pipeline file into statements, and reads what each one defines. */
+final class Script {
+    private static final Set<String> QUERY_WORDS = Set.of("select", "from", "with", "values", "pivot", "unpivot");
+    private static final Pattern FOLDER_NAME = Pattern.compile("[\\p{L}\\p{N}_]([\\p{L}\\p{N}_ .-]*[\\p{L}\\p{N}_])?");
+    private static final int FOLDER_NAME_BYTES = 128;
+    private static final String STATEMENTS =
+            "a pipeline has only CREATE VIEW, CREATE [TEMP] TABLE ... AS, CREATE MACRO and SELECT";
+
+    private final Fragment statement;
+    private int next;
+
+    private Script(Fragment statement) {
+        this.statement = statement;
+    }
+
+    static List<Definition> parse(String text) {
+        if (text.length() > Limits.CHARACTERS) {
+            throw new Refusal("the pipeline has " + text.length() + " characters; the limit is " + Limits.CHARACTERS);
+        }
+        Fragment file = new Fragment(text, Lexer.tokens(text));
+        List<Definition> definitions = new ArrayList<>();
+        int start = 0;
+        for (int end = 0; end <= file.size(); end++) {
+            if (end == file.size() || file.at(end).is(";")) {
+                if (start < end) {
+                    definitions.add(new Script(file.slice(start, end)).read());
+                }
+                start = end + 1;
+            }
+        }
+        if (definitions.size() > Limits.STATEMENTS) {
+            throw new Refusal(
+                    "the pipeline has " + definitions.size() + " statements; the limit is " + Limits.STATEMENTS);
+        }
+        return definitions;
+    }
+
+    private Definition read() {
+        checkBrackets();
+        int line = statement.line();
+        Token first = statement.at(0);
+        if (first.is("(") || QUERY_WORDS.contains(first.name())) {
+            return new Definition(Definition.Kind.CHECK, "check at line " + line, List.of(), false, statement, line);
+        }
+        if (!accept("create")) {
+            throw new Refusal(line, upper(first) + " is not supported: " + STATEMENTS);
+        }
+        boolean replaces = accept("or") && expect("replace");
+        Definition.Kind kind = kind();
+        if (statement.at(next + 1).is("not") && accept("if")) {
+            expect("not");
+            expect("exists");
+        }
+        String name = name(kind);
+        if (kind == Definition.Kind.MACRO) {
+            return new Definition(kind, name, List.of(), replaces, statement, line);
+        }
+        List<String> columns = statement.at(next).is("(") ? columns() : List.of();
+        expect("as");
+        if (next == statement.size()) {
+            throw new Refusal(line, "expected a query after AS");
+        }
+        return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line);
+    }
+
+    private Definition.Kind kind() {
+        boolean temporary = accept("temp") || accept("temporary");
+        Token word = statement.at(next++);
+        return switch (word.name()) {
+            case "view" -> Definition.Kind.VIEW;
+            case "table" -> temporary ? Definition.Kind.TEMP_TABLE : Definition.Kind.TABLE;
+            case "macro", "function" -> Definition.Kind.MACRO;
+            default ->
+                throw new Refusal(statement.line(), "CREATE " + upper(word) + " is not supported: " + STATEMENTS);
+        };
+    }
+
+    private String name(Definition.Kind kind) {
+        if (statement.at(next).is("main") && statement.at(next + 1).is(".")) {
+            next += 2;
+        }
+        Token name = statement.at(next++);
+        if (name.name().isEmpty() || statement.at(next).is(".")) {
+            throw new Refusal(statement.line(), "expected a name without a schema, not " + name.text());
+        }
+        if (kind == Definition.Kind.TABLE
+                && (!FOLDER_NAME.matcher(name.text()).matches()
+                        || name.text().getBytes(UTF_8).length > FOLDER_NAME_BYTES)) {
+            throw new Refusal(
+                    name.line(),
+                    "the table name " + Sql.identifier(name.text()) + " cannot be a folder's: use up to "
+                            + FOLDER_NAME_BYTES + " bytes of letters, digits and _, with . - or spaces between them");
+        }
+        return name.text();
+    }
+
+    private List<String> columns() {
+        List<String> names = new ArrayList<>();
+        for (Fragment item : statement.items(next)) {
+            if (item.size() != 1 || item.at(0).name().isEmpty()) {
+                throw new Refusal(
+                        item.line(), "a column list has only names: write CREATE TABLE ... AS SELECT, with casts");
+            }
+            names.add(item.at(0).text());
+        }
+        next = statement.closing(next) + 1;
+        return names;
+    }
+
+    private void checkBrackets() {
+        Deque<Token> open = new ArrayDeque<>();
+        for (Token token : statement.tokens()) {
+            if (token.nesting() > 0) {
+                open.push(token);
+            } else if (token.nesting() < 0 && open.poll() == null) {
+                throw new Refusal(token.line(), "this " + token.text() + " closes nothing");
+            }
+            if (open.size() > Limits.BRACKET_DEPTH) {
+                throw new Refusal(token.line(), "brackets are nested more than " + Limits.BRACKET_DEPTH + " deep");
+            }
+        }
+        if (!open.isEmpty()) {
+            throw new Refusal(open.getFirst().line(), "this " + open.getFirst().text() + " is never closed");
+        }
+    }
+
+    private boolean accept(String word) {
+        boolean found = statement.at(next).is(word);
+        next += found ? 1 : 0;
+        return found;
+    }
+
+    private boolean expect(String word) {
+        if (!accept(word)) {
+            Token found = statement.at(next);
+            throw new Refusal(
+                    Math.max(statement.line(), found.line()),
+                    "expected " + word.toUpperCase(Locale.ROOT) + ", not " + found.text());
+        }
+        return true;
+    }
+
+    private static String upper(Token token) {
+        return token.text().toUpperCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,121 @@
+package reckon.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. */
+record Session(Connection connection) implements AutoCloseable {
+    private static final long MEMORY_BYTES = 512L << 20;
+    /** DuckDB bounds the depth of what it writes. */
+    private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(Integer.MAX_VALUE)
+                            .build())
+                    .build())
+            .build();
+
+    /** An empty database that can touch no file. */
+    static Session open(String timeZone) {
+        try {
+            return new Session(Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, timeZone, List.of(), "")));
+        } catch (SQLException e) {
+            throw refusal(e);
+        }
+    }
+
+    void execute(String sql) {
+        try {
+            Databases.execute(connection, sql);
+        } catch (SQLException e) {
+            throw refusal(e);
+        }
+    }
+
+    void setVariables(Map<String, String> variables) {
+        variables.forEach((name, value) ->
+                execute("SET VARIABLE " + Sql.identifier(name) + " = CAST(" + Sql.literal(value) + " AS VARCHAR)"));
+    }
+
+    /** The first column of every row, as text. */
+    List<@Nullable String> column(String sql, String... parameters) {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            for (int i = 0; i < parameters.length; i++) {
+                statement.setString(i + 1, parameters[i]);
+            }
+            List<@Nullable String> values = new ArrayList<>();
+            try (ResultSet rows = statement.executeQuery()) {
+                while (rows.next()) {
+                    values.add(rows.getString(1));
+                }
+            }
+            return values;
+        } catch (SQLException e) {
+            throw refusal(e);
+        }
+    }
+
+    @Nullable
+    String evaluate(String expression) {
+        return column("SELECT CAST((" + expression + "\n) AS VARCHAR)").getFirst();
+    }
+
+    /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
+    JsonNode plan(String query, int line) {
+        return serialized("SELECT json_serialize_plan(CAST(? AS VARCHAR), optimize := false)", query, line)
+                .path("plans")
+                .path(0);
+    }
+
+    JsonNode syntaxTree(String query, int line) {
+        return serialized("SELECT json_serialize_sql(CAST(? AS VARCHAR))", query, line);
+    }
+
+    private JsonNode serialized(String call, String query, int line) {
+        JsonNode reply = JSON.readTree(column(call, query).getFirst());
+        if (reply.path("error").asBoolean(false)) {
+            String before = before(query, reply.path("position").asInt(0));
+            throw new Refusal(
+                    line + (int) before.chars().filter(c -> c == '\n').count(),
+                    oneLine(reply.path("error_message").asString("")));
+        }
+        return reply;
+    }
+
+    /** DuckDB counts positions in bytes. */
+    static String before(String text, int position) {
+        byte[] bytes = text.getBytes(UTF_8);
+        return new String(bytes, 0, Math.clamp(position, 0, bytes.length), UTF_8);
+    }
+
+    private static Refusal refusal(SQLException failure) {
+        // What follows LINE quotes our SQL, not the user's.
+        return new Refusal(oneLine(String.valueOf(failure.getMessage()).split("\n+LINE \\d+:", 2)[0]));
+    }
+
+    private static String oneLine(String message) {
+        return message.strip().replaceAll("\\s*\n\\s*", " ");
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot close an in-memory database", e);
+        }
+    }
+}

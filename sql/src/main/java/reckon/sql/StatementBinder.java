@@ -1,0 +1,179 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.ColumnFactory;
+import reckon.plan.Pipeline;
+import reckon.plan.Pipeline.Role;
+import reckon.plan.Pipeline.Step;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import tools.jackson.databind.JsonNode;
+
+/** Binds the statements of one pipeline, in order. */
+final class StatementBinder {
+    private final Session session;
+    private final BindSettings settings;
+    private final Context context;
+    private final Steps steps;
+    private final Tables tables;
+    private final Names names;
+
+    StatementBinder(
+            Session session,
+            BindSettings settings,
+            Function<SourceSpec, Source> sources,
+            List<Definition> definitions) {
+        ColumnFactory columns = new ColumnFactory(0);
+        this.session = session;
+        this.settings = settings;
+        this.steps = new Steps(columns);
+        this.context = new Context(columns, new Constants(session), new Clock(settings.admitted()), steps);
+        this.tables = new Tables(session, context, sources);
+        this.names = new Names(definitions, steps);
+        session.setVariables(settings.variables());
+        session.execute(ExprReader.NEXT_NUMBER);
+    }
+
+    Pipeline pipeline() {
+        if (steps.all().stream().allMatch(step -> step.role() == Role.VIEW)) {
+            throw new Refusal("the pipeline has no output; write one with CREATE TABLE name AS SELECT ...");
+        }
+        return new Pipeline(tables.sources(), steps.all(), context.columns().nextId());
+    }
+
+    void bind(Definition definition) {
+        Fragment body = definition.body();
+        Restrictions.checkText(body, settings.variables());
+        names.define(definition);
+        List<Fragment.Edit> sources = new FileReads(session)
+                .in(definition).stream().map(this::standIn).toList();
+        if (definition.kind() == Definition.Kind.MACRO) {
+            session.execute(body.text(sources));
+            return;
+        }
+        JsonNode plan = plan(definition, body.text(sources));
+        Restrictions.checkPlan(plan);
+        names.noteReads(definition, plan);
+        List<String> columns = Nodes.list(plan, "expressions").stream()
+                .map(StatementBinder::declaration)
+                .toList();
+        Steps.Shared result;
+        try {
+            Relation rows = new PlanReader(context, definition.name(), tables::read).read(plan);
+            result = add(definition, plan, rows, !Rebinding.isPlain(plan));
+        } catch (Untranslatable e) {
+            steps.discardParts();
+            Relation rows =
+                    new OpaqueStatement(context, tables, settings).wrap(definition, sources, plan, e.construct());
+            result = add(definition, plan, rows, false);
+        }
+        if (definition.kind() != Definition.Kind.CHECK) {
+            Steps.Shared shared = result;
+            tables.define(definition.name(), columns, () -> steps.read(shared));
+        }
+    }
+
+    private JsonNode plan(Definition definition, String query) {
+        try {
+            return session.plan(definition.select(query), definition.body().line());
+        } catch (Refusal e) {
+            if (definition.body().tokens().stream().anyMatch(token -> token.is("pivot"))
+                    && String.valueOf(e.getMessage()).matches("(?is).*(multi|pivot|serializ).*")) {
+                throw new Refusal("PIVOT needs its values listed, as in ON kind IN ('a', 'b'): a table's columns must"
+                        + " be known before the run (" + e.getMessage() + ")");
+            }
+            throw e;
+        }
+    }
+
+    private Fragment.Edit standIn(FileReads.FileRead read) {
+        Source source = tables.source(read.spec());
+        if (read.spec().published() && source.files().isEmpty()) {
+            // On the first night there is nothing to read. A misspelt name would look the same, and bill twice.
+            for (String glob : read.spec().globs()) {
+                if (!names.isOutputIn(glob)) {
+                    throw new Refusal("nothing is published under " + FileReads.PUBLISHED + glob
+                            + ", and this pipeline has no table of that name");
+                }
+            }
+        }
+        return read.replaceWith(Sql.identifier(tables.standIn(read.spec())));
+    }
+
+    private static String declaration(JsonNode column) {
+        String name = Sql.identifier(Nodes.text(column, "alias"));
+        try {
+            return name + " " + Types.spelling(Types.declared(column));
+        } catch (Untranslatable e) {
+            throw new Refusal("the column " + name + " has " + e.construct()
+                    + ", which a view or table cannot hold; cast it to another type, such as VARCHAR");
+        }
+    }
+
+    /** Adds the statement's steps, and returns the one that later statements read. */
+    private Steps.Shared add(Definition definition, JsonNode plan, Relation rows, boolean verify) {
+        String name = names.step(definition);
+        Role role = names.role(definition);
+        Relation named = named(rows, Nodes.list(plan, "expressions"));
+        // A table has exactly its columns, so an order on others needs a step before it.
+        boolean hidesOrder =
+                role != Role.VIEW && named.needed().size() > named.slots().size();
+        Steps.Shared shared = new Steps.Shared(hidesOrder ? steps.claim(name + ".ordered") : name, named);
+        List<Step> added = new ArrayList<>(
+                steps.assemble(new Step(shared.step(), hidesOrder ? Role.VIEW : role, named.rel(), definition.line())));
+        if (verify) {
+            added.forEach(step -> verify(step.body()));
+        }
+        if (hidesOrder) {
+            Relation read = steps.read(shared);
+            Rel visible = new Rel.Project(
+                    read.rel(), read.slots().stream().map(Assignment::keep).toList());
+            added.add(new Step(name, role, visible, definition.line()));
+        }
+        steps.add(added);
+        return shared;
+    }
+
+    private void verify(Rel body) {
+        try {
+            Rebinding.bind(session, body);
+        } catch (Refusal e) {
+            throw new Untranslatable("a call that cannot be taken apart (" + e.getMessage() + ")");
+        }
+    }
+
+    /** One column of the right name for each slot, and then those that only the order needs. */
+    private Relation named(Relation rows, List<JsonNode> columns) {
+        Map<Column, Column> renamed = new HashMap<>();
+        List<Assignment> assignments = new ArrayList<>();
+        for (int i = 0; i < columns.size(); i++) {
+            Column slot = Relation.slot(rows.slots(), i);
+            String name = Nodes.text(columns.get(i), "alias");
+            Column column = slot.name().equals(name) ? slot : context.columns().create(name, slot.type());
+            renamed.putIfAbsent(slot, column);
+            assignments.add(new Assignment(column, slot.ref()));
+        }
+        List<Column> slots = assignments.stream().map(Assignment::column).toList();
+        List<SortKey> order = new ArrayList<>();
+        for (SortKey key : rows.order()) {
+            if (renamed.putIfAbsent(key.column(), key.column()) == null) {
+                assignments.add(Assignment.keep(key.column()));
+            }
+            order.add(
+                    new SortKey(renamed.getOrDefault(key.column(), key.column()), key.descending(), key.nullsFirst()));
+        }
+        Rel rel = rows.rel() instanceof Rel.Project project
+                        && project.assignments().stream().allMatch(Assignment::isKept)
+                ? project.input()
+                : rows.rel();
+        return new Relation(new Rel.Project(rel, List.copyOf(assignments)), slots, order);
+    }
+}

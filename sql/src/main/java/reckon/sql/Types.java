@@ -1,0 +1,97 @@
+package reckon.sql;
+
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import reckon.plan.ReckonException;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import tools.jackson.databind.JsonNode;
+
+/** Reads DuckDB's types. JSON is a VARCHAR, a TUPLE is a STRUCT, and the type of a bare NULL is INTEGER. */
+public final class Types {
+    private static final Type JSON = new Type(Kind.VARCHAR, "JSON", 0, 0, List.of());
+    private static final Type UNTYPED_NULL = new Type(Kind.INTEGER, "\"NULL\"", 0, 0, List.of());
+
+    private Types() {}
+
+    /** The type that DuckDB prints like this. One that plans cannot hold is a USAGE error. */
+    public static Type parse(Connection connection, String text) {
+        try {
+            JsonNode plan = new Session(connection).plan("SELECT CAST(NULL AS " + text + ")", 1);
+            return of(plan.path("expressions").path(0));
+        } catch (Refusal | Untranslatable e) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the type " + text + " is not supported", e);
+        }
+    }
+
+    /** The type of a bound expression. */
+    static Type of(JsonNode expression) {
+        return read(declared(expression));
+    }
+
+    static JsonNode declared(JsonNode expression) {
+        return expression.has("return_type")
+                ? expression.path("return_type")
+                : expression.path("value").path("type");
+    }
+
+    static Type read(JsonNode type) {
+        return read(type, Type.INTEGER);
+    }
+
+    /** For the binder's own tables, where a column of bare NULLs must still go with any type. */
+    static String spelling(JsonNode type) {
+        return read(type, UNTYPED_NULL).sql();
+    }
+
+    private static Type read(JsonNode type, Type bareNull) {
+        String id = Nodes.text(type, "id");
+        JsonNode details = type.path("type_info");
+        if (!Nodes.text(details, "collation").isEmpty()) {
+            throw new Untranslatable("a collation");
+        }
+        return switch (id) {
+            case "NULL" -> bareNull;
+            case "VARCHAR" -> Nodes.text(details, "alias").equals("JSON") ? JSON : Type.VARCHAR;
+            case "DECIMAL" ->
+                Type.decimal(
+                        details.path("width").asInt(0), details.path("scale").asInt(0));
+            case "TIMESTAMP WITH TIME ZONE", "TIMESTAMP_TZ" -> Type.of(Kind.TIMESTAMPTZ);
+            case "TIME WITH TIME ZONE", "TIME_TZ" -> Type.of(Kind.TIMETZ);
+            case "TIMESTAMP_SEC" -> Type.of(Kind.TIMESTAMP_S);
+            case "LIST" -> Type.listOf(read(details.path("child_type"), bareNull));
+            case "ARRAY" -> {
+                Type element = read(details.path("child_type"), bareNull);
+                String sql = element.sql() + "[" + details.path("size").asInt(0) + "]";
+                yield new Type(Kind.ARRAY, sql, 0, 0, List.of(element));
+            }
+            case "MAP" -> {
+                List<Type> entry = read(details.path("child_type"), bareNull).children();
+                yield new Type(Kind.MAP, "MAP(" + Sql.commas(entry, Type::sql) + ")", 0, 0, entry);
+            }
+            case "STRUCT", "TUPLE" -> struct(id, details, bareNull);
+            default ->
+                Arrays.stream(Kind.values())
+                        .filter(kind -> kind.name().equals(id))
+                        .findFirst()
+                        .map(Type::of)
+                        .orElseThrow(() -> new Untranslatable("the type " + id));
+        };
+    }
+
+    private static Type struct(String id, JsonNode details, Type bareNull) {
+        List<Type> fields = new ArrayList<>();
+        List<String> spellings = new ArrayList<>();
+        for (JsonNode field : details.path("child_types")) {
+            Type type = read(field.path("second"), bareNull);
+            fields.add(type);
+            spellings.add((id.equals("TUPLE") ? "" : Sql.identifier(Nodes.text(field, "first")) + " ") + type.sql());
+        }
+        if (fields.isEmpty()) {
+            throw new Untranslatable("a STRUCT without fields");
+        }
+        return new Type(Kind.STRUCT, id + "(" + String.join(", ", spellings) + ")", 0, 0, List.copyOf(fields));
+    }
+}

@@ -1,0 +1,158 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import reckon.plan.AggregateCall;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.WindowCall;
+import reckon.plan.WindowCall.Bound;
+import reckon.plan.WindowCall.BoundKind;
+import reckon.plan.WindowCall.Exclusion;
+import reckon.plan.WindowCall.Frame;
+import reckon.plan.WindowCall.Unit;
+import tools.jackson.databind.JsonNode;
+
+/** Reads window functions: one operator for each distinct PARTITION BY and ORDER BY, in the order written. */
+record WindowReader(Context context, JsonNode node) {
+    private static final Set<String> PICK_FROM_FRAME = Set.of("first_value", "last_value", "nth_value");
+    private static final Frame WHOLE_PARTITION = new Frame(
+            Unit.ROWS,
+            new Bound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new Bound(BoundKind.UNBOUNDED_FOLLOWING, null),
+            Exclusion.NO_OTHERS);
+
+    private record Specification(List<Column> keys, List<SortKey> order) {}
+
+    Relation read(Relation input) {
+        Scope scope = new Scope(context, input);
+        Map<Specification, List<WindowCall>> windows = new LinkedHashMap<>();
+        Map<List<Object>, Column> results = new HashMap<>();
+        List<Column> slots = new ArrayList<>(input.slots());
+        for (JsonNode expression : node.path("expressions")) {
+            List<JsonNode> partitions = Nodes.list(expression, "partitions");
+            List<SortKey> order = scope.order(expression.path("orders"));
+            WindowCall call = call(expression, scope);
+            if (call.function().equals("row_number")
+                    && order.isEmpty()
+                    && call.call().orderBy().isEmpty()
+                    && Generators.numbersElements(Nodes.child(node, 0), partitions)) {
+                slots.add(input.order().getLast().column());
+                continue;
+            }
+            if (order.isEmpty() && !input.order().isEmpty() && showsOrder(call)) {
+                order = input.order();
+                call = countsRows(call) ? call : new WindowCall(call.call(), WHOLE_PARTITION, call.ignoreNulls());
+            }
+            Specification specification = new Specification(scope.distinctColumns(partitions), order);
+            Column result = results.putIfAbsent(identity(specification, call), call.result());
+            if (result == null) {
+                windows.computeIfAbsent(specification, _ -> new ArrayList<>()).add(call);
+            }
+            slots.add(result == null ? call.result() : result);
+        }
+        Rel rel = scope.rel();
+        for (var window : windows.entrySet()) {
+            Specification specification = window.getKey();
+            rel = new Rel.Window(
+                    rel, specification.keys(), specification.order(), List.of(), List.copyOf(window.getValue()));
+        }
+        return new Relation(rel, slots, input.order());
+    }
+
+    /** Equal for calls that differ only in their result's column. */
+    private static List<Object> identity(Specification specification, WindowCall window) {
+        AggregateCall call = window.call();
+        return List.of(
+                specification,
+                call.function(),
+                call.arguments(),
+                call.distinct(),
+                call.filter(),
+                call.orderBy(),
+                window.frame(),
+                window.ignoreNulls());
+    }
+
+    /** Whether, without an ORDER BY of its own, the result depends on the order in which rows arrive. */
+    private static boolean showsOrder(WindowCall call) {
+        String function = call.function();
+        return call.call().orderBy().isEmpty()
+                && !WindowWriter.BY_PEERS.contains(function)
+                && (countsRows(call)
+                        || (call.frame().exclusion() == Exclusion.NO_OTHERS
+                                && (PICK_FROM_FRAME.contains(function) || AggregateReader.showsOrder(function))));
+    }
+
+    private static boolean countsRows(WindowCall call) {
+        return WindowWriter.BY_POSITION.contains(call.function())
+                || call.frame().unit() == Unit.ROWS;
+    }
+
+    private WindowCall call(JsonNode expression, Scope scope) {
+        String function = function(expression);
+        List<SortKey> innerOrder = scope.order(expression.path("arg_orders"));
+        AggregateCall call = new AggregateCall(
+                context.columns().create(function, Types.of(expression)),
+                function,
+                Nodes.list(expression, "children").stream().map(scope::argument).toList(),
+                Nodes.flag(expression, "distinct"),
+                AggregateReader.filter(expression.path("filters"), scope),
+                innerOrder);
+        boolean ignoresFrame = innerOrder.isEmpty()
+                && (WindowWriter.BY_PEERS.contains(function) || WindowWriter.BY_POSITION.contains(function));
+        return new WindowCall(
+                call, ignoresFrame ? Frame.DEFAULT : frame(expression, scope), Nodes.flag(expression, "ignore_nulls"));
+    }
+
+    private static String function(JsonNode expression) {
+        String name = Nodes.type(expression).replace("WINDOW_", "").toLowerCase(Locale.ROOT);
+        return switch (name) {
+            case "rank_dense" -> "dense_rank";
+            case "aggregate" -> expression.path("children").isEmpty() ? "count_star" : Nodes.function(expression);
+            default -> name;
+        };
+    }
+
+    private static Frame frame(JsonNode expression, Scope scope) {
+        String start = Nodes.text(expression, "start");
+        String end = Nodes.text(expression, "end");
+        String both = start + " " + end;
+        Unit unit = both.contains("_ROWS") ? Unit.ROWS : both.contains("_GROUPS") ? Unit.GROUPS : Unit.RANGE;
+        String exclusion = Nodes.text(expression, "exclude_clause");
+        return new Frame(
+                unit,
+                bound(start, expression.path("start_expr"), scope),
+                bound(end, expression.path("end_expr"), scope),
+                exclusion.equals("NO_OTHER") ? Exclusion.NO_OTHERS : Exclusion.valueOf(exclusion));
+    }
+
+    private static Bound bound(String kind, JsonNode expression, Scope scope) {
+        if (kind.startsWith("UNBOUNDED")) {
+            return new Bound(BoundKind.valueOf(kind), null);
+        }
+        if (kind.startsWith("CURRENT_ROW")) {
+            return new Bound(BoundKind.CURRENT_ROW, null);
+        }
+        return new Bound(
+                kind.contains("PRECEDING") ? BoundKind.PRECEDING : BoundKind.FOLLOWING,
+                scope.argument(kind.endsWith("_RANGE") ? rangeOffset(expression) : expression));
+    }
+
+    /** DuckDB has already turned {@code 2 PRECEDING} into {@code key - 2}. */
+    private static JsonNode rangeOffset(JsonNode boundary) {
+        if (Nodes.type(boundary).equals("OPERATOR_CAST")) {
+            return rangeOffset(Nodes.child(boundary, 0));
+        }
+        if (!Set.of("+", "-").contains(Nodes.function(boundary))) {
+            throw new Untranslatable("this RANGE frame");
+        }
+        return Nodes.child(boundary, 1);
+    }
+}
