@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,7 @@ public sealed interface Rel {
     record Read(String step, List<Column> columns, List<Column> origins) implements Rel {
         /** Each column with the step's column that it stands for. */
         public List<Assignment> assignments() {
-            return IntStream.range(0, columns.size())
-                    .mapToObj(i -> new Assignment(columns.get(i), origins.get(i).ref()))
-                    .toList();
+            return Assignment.pairs(columns, origins);
         }
     }
 
@@ -50,7 +47,15 @@ public sealed interface Rel {
             Rel right,
             List<JoinKey> keys,
             Expr condition,
-            @Nullable Column mark) implements Rel {}
+            @Nullable Column mark) implements Rel {
+        public List<Column> leftKeys() {
+            return keys.stream().map(JoinKey::left).toList();
+        }
+
+        public List<Column> rightKeys() {
+            return keys.stream().map(JoinKey::right).toList();
+        }
+    }
 
     /** The keys, then the results. Without keys there is exactly one row; without calls it is DISTINCT. */
     record Aggregate(Rel input, List<Column> keys, List<AggregateCall> calls) implements Rel {}

@@ -24,6 +24,13 @@ public record Source(SourceSpec spec, List<Field> fields, List<PinnedFile> files
     public record PinnedFile(
             String path, long bytes, String fingerprint, long rows, int pieces, List<String> holders) {}
 
+    public long storedBytes(String fieldName) {
+        return fields.stream()
+                .filter(field -> field.name().equals(fieldName))
+                .mapToLong(Field::bytes)
+                .sum();
+    }
+
     public long rows() {
         return files.stream().mapToLong(PinnedFile::rows).sum();
     }

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -18,6 +17,10 @@ record Estimate(double rows, Map<Column, Values> columns, List<List<Column>> uni
     /** Nothing is ever estimated to be empty. */
     Estimate {
         rows = Math.max(1, rows);
+    }
+
+    Estimate(double rows, Map<Column, Values> columns) {
+        this(rows, columns, List.of());
     }
 
     /**
@@ -94,11 +97,8 @@ record Estimate(double rows, Map<Column, Values> columns, List<List<Column>> uni
         return new Estimate(rows, more, uniqueKeys);
     }
 
-    Estimate uniqueOn(List<Column> keys) {
-        return new Estimate(
-                rows,
-                columns,
-                Stream.concat(uniqueKeys.stream(), Stream.of(keys)).toList());
+    Estimate withUniqueKeys(List<List<Column>> keys) {
+        return new Estimate(rows, columns, keys);
     }
 
     boolean isUniqueOn(List<Column> keys) {

@@ -16,6 +16,7 @@ import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.planner.Statistics;
+import reckon.planner.UniqueKeys;
 import reckon.planner.estimate.Estimate.Origin;
 import reckon.planner.estimate.Estimate.Part;
 import reckon.planner.estimate.Estimate.Rows;
@@ -36,6 +37,7 @@ public final class Estimator {
     private final Statistics statistics;
     private final Map<String, Rel> steps = new HashMap<>();
     private final IdentityHashMap<Rel, Estimate> known = new IdentityHashMap<>();
+    private final UniqueKeys uniqueKeys;
     private final KeyCounts keyCounts;
     private final Selectivity selectivity;
     private final JoinEstimates joins;
@@ -45,6 +47,7 @@ public final class Estimator {
         this.sources = pipeline.sources();
         this.statistics = statistics;
         pipeline.steps().forEach(step -> steps.put(step.name(), step.body()));
+        uniqueKeys = new UniqueKeys(pipeline);
         keyCounts = new KeyCounts(sources, statistics, new JoinedFields(pipeline, steps));
         selectivity = new Selectivity(statistics, keyCounts);
         joins = new JoinEstimates(keyCounts, selectivity);
@@ -84,7 +87,7 @@ public final class Estimator {
     private Estimate estimate(Rel rel) {
         Estimate estimate = known.get(rel);
         if (estimate == null) {
-            estimate = derive(rel);
+            estimate = derive(rel).withUniqueKeys(uniqueKeys.of(rel));
             known.put(rel, estimate);
         }
         return estimate;
@@ -107,8 +110,7 @@ public final class Estimator {
             case Rel.Unnest unnest ->
                 new Estimate(
                         rows(unnest.input()) * ELEMENTS_PER_LIST,
-                        estimate(unnest.input()).columns(),
-                        List.of());
+                        estimate(unnest.input()).columns());
             case Rel.Numbering numbering -> estimate(numbering.input());
             case Rel.AssignRange assign -> estimate(assign.input());
             case Rel.Sample sample -> estimate(sample.input()).resized(rows(sample.input()) * sample.fraction());
@@ -122,7 +124,7 @@ public final class Estimator {
     }
 
     private static Estimate unknown(double rows) {
-        return new Estimate(rows, Map.of(), List.of());
+        return new Estimate(rows, Map.of());
     }
 
     private Estimate scan(Rel.Scan scan) {
@@ -139,7 +141,7 @@ public final class Estimator {
                     rows, JoinedFields.Field.of(scan.source(), column).column().ref());
             columns.put(column, new Values(bytes, Double.POSITIVE_INFINITY, origin, List.of()));
         }
-        return new Estimate(count, columns, List.of());
+        return new Estimate(count, columns);
     }
 
     private Estimate read(Rel.Read read) {
@@ -156,20 +158,14 @@ public final class Estimator {
 
     private Estimate project(Estimate input, List<Assignment> assignments) {
         Map<Column, Values> columns = new LinkedHashMap<>();
-        Map<Column, Column> renamed = new HashMap<>();
         for (Assignment assignment : assignments) {
             if (assignment.value() instanceof Expr.Ref ref) {
                 columns.put(assignment.column(), input.of(ref.column()));
-                renamed.putIfAbsent(ref.column(), assignment.column());
             } else {
                 columns.put(assignment.column(), computed(input, assignment.value()));
             }
         }
-        List<List<Column>> unique = input.uniqueKeys().stream()
-                .filter(keys -> renamed.keySet().containsAll(keys))
-                .map(keys -> keys.stream().map(renamed::get).toList())
-                .toList();
-        return new Estimate(input.rows(), columns, unique);
+        return new Estimate(input.rows(), columns);
     }
 
     private static Values computed(Estimate input, Expr value) {
@@ -193,7 +189,7 @@ public final class Estimator {
     }
 
     private Estimate onePerKey(Estimate input, List<Column> keys) {
-        return new Estimate(keyCounts.distinct(input, keys), input.columns(), input.uniqueKeys()).uniqueOn(keys);
+        return new Estimate(keyCounts.distinct(input, keys), input.columns());
     }
 
     private Estimate aggregate(Rel.Aggregate aggregate) {
@@ -234,7 +230,7 @@ public final class Estimator {
                     .sum();
             columns.put(union.columns().get(i), new Values(bytes / rows, Double.POSITIVE_INFINITY, null, parts));
         }
-        return new Estimate(rows, columns, List.of());
+        return new Estimate(rows, columns);
     }
 
     private Estimate sieve(Rel.Sieve sieve) {

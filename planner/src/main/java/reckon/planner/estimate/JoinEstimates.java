@@ -1,6 +1,5 @@
 package reckon.planner.estimate;
 
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,27 +22,20 @@ final class JoinEstimates {
     }
 
     Estimate of(Rel.Join join, Estimate left, Estimate right) {
-        List<Column> leftKeys = join.keys().stream().map(Rel.JoinKey::left).toList();
-        List<Column> rightKeys = join.keys().stream().map(Rel.JoinKey::right).toList();
+        List<Column> leftKeys = join.leftKeys();
+        List<Column> rightKeys = join.rightKeys();
         double leftDistinct = keyCounts.distinct(left, leftKeys);
         double rightDistinct = keyCounts.distinct(right, rightKeys);
         double domain = Math.max(domain(left, leftKeys, leftDistinct), domain(right, rightKeys, rightDistinct));
         Estimate leftMatched = matched(left, leftKeys, rightDistinct / domain, leftDistinct);
         Estimate rightMatched = matched(right, rightKeys, leftDistinct / domain, rightDistinct);
-        List<List<Column>> unique = new ArrayList<>();
-        if (right.isUniqueOn(rightKeys)) {
-            unique.addAll(left.uniqueKeys());
-        }
-        if (left.isUniqueOn(leftKeys)) {
-            unique.addAll(right.uniqueKeys());
-        }
-        Estimate pairs = beside(leftMatched, rightMatched, left.rows() * right.rows() / domain, unique);
+        Estimate pairs = beside(leftMatched, rightMatched, left.rows() * right.rows() / domain);
         Estimate inner = selectivity.filter(pairs, join.condition());
         double withMatch = Math.min(leftMatched.rows(), inner.rows());
         return switch (join.kind()) {
             case INNER -> inner;
-            case LEFT -> beside(left, right, inner.rows() + left.rows() - withMatch, unique);
-            case SINGLE -> beside(left, right, left.rows(), left.uniqueKeys());
+            case LEFT -> beside(left, right, inner.rows() + left.rows() - withMatch);
+            case SINGLE -> beside(left, right, left.rows());
             case FULL ->
                 beside(
                         left,
@@ -52,8 +44,7 @@ final class JoinEstimates {
                                 + left.rows()
                                 - withMatch
                                 + right.rows()
-                                - Math.min(rightMatched.rows(), inner.rows()),
-                        List.of());
+                                - Math.min(rightMatched.rows(), inner.rows()));
             case SEMI -> leftMatched.resized(withMatch);
             case ANTI -> left.resized(Math.max(left.rows() - withMatch, left.rows() * MIN_UNMATCHED_SHARE));
             case MARK -> left.with(Objects.requireNonNull(join.mark()), Values.atMost(1, 3));
@@ -84,9 +75,9 @@ final class JoinEstimates {
         return matched;
     }
 
-    private static Estimate beside(Estimate left, Estimate right, double rows, List<List<Column>> unique) {
+    private static Estimate beside(Estimate left, Estimate right, double rows) {
         Map<Column, Values> columns = new LinkedHashMap<>(left.columns());
         columns.putAll(right.columns());
-        return new Estimate(rows, columns, unique);
+        return new Estimate(rows, columns);
     }
 }

@@ -74,7 +74,7 @@ final class Selectivity {
                 .toList());
         OptionalDouble after = statistics.selectivity(rows.source(), both);
         if (after.isEmpty()) {
-            return input.resized(input.rows() * guess(new Estimate(1, Map.of(), List.of()), Expr.and(terms)));
+            return input.resized(input.rows() * guess(new Estimate(1, Map.of()), Expr.and(terms)));
         }
         double before = rows.passed().equals(Expr.Literal.TRUE)
                 ? 1

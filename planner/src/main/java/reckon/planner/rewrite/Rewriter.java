@@ -1,15 +1,84 @@
 package reckon.planner.rewrite;
 
-import java.util.List;
+import java.util.function.BiFunction;
 import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
 import reckon.planner.Statistics;
 
-/** Runs the logical passes and rules in their order. */
+/**
+ * Runs the logical passes and rules in their order.
+ *
+ * <p>In the result, column ids are unique over the pipeline, every order is total, and whatever makes a choice is the
+ * root of a view.
+ */
 public final class Rewriter {
-    private Rewriter() {}
+    /** A moved filter can change a join or make a dedup, which lets other filters move. Later sweeps find little. */
+    private static final int FILTER_SWEEPS = 3;
+
+    private final Context context;
+    private Pipeline pipeline;
+
+    private Rewriter(Pipeline pipeline, Context context) {
+        this.pipeline = pipeline;
+        this.context = context;
+    }
 
     public static Rewritten rewrite(Pipeline pipeline, Statistics statistics, PlanOptions options) {
-        return new Rewritten(pipeline, List.of());
+        Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, statistics, options));
+        rewriter.fixMeaning();
+        rewriter.moveFilters();
+        rewriter.reduceCost();
+        rewriter.finish();
+        return new Rewritten(rewriter.pipeline, rewriter.context.notes());
+    }
+
+    /** Settles all that SQL leaves open, from the pipeline as written, so that no rule can change a result. */
+    private void fixMeaning() {
+        run(DropUnreadViews::apply);
+        run(FreshIds::apply);
+        run(BlankDeadValues::apply);
+        run(IsolateChoices::apply);
+        run(DedupFromRowNumber::apply);
+        if (!context.options.allowGaps()) {
+            run(CheckGaps::apply);
+        }
+        run(BreakTies::onLiveColumns);
+        run(FreshIds::apply);
+    }
+
+    /** The first sweep comes before views are merged, so that its notes name the analyst's own statements. */
+    private void moveFilters() {
+        run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        for (int sweep = 0; sweep < FILTER_SWEEPS; sweep++) {
+            run(MoveFilters::apply);
+            run(Rule.INLINE_VIEWS, InlineViews::apply);
+            run(Rule.SIMPLIFY_JOINS, SimplifyJoins::apply);
+            run(DedupFromRowNumber::apply);
+            run(Rule.SIMPLIFY, Simplify::apply);
+        }
+    }
+
+    private void reduceCost() {
+        run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(OrderJoins::apply);
+        run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(Rule.SHARE_EQUAL_STEPS, ShareEqualSteps::apply);
+    }
+
+    private void finish() {
+        run(DropUnreadViews::apply);
+        run(context.options.enabled(Rule.PRUNE_COLUMNS) ? PruneColumns::apply : BreakTies::onRemainingColumns);
+        run(FreshIds::apply);
+    }
+
+    private void run(Rule rule, BiFunction<Pipeline, Context, Pipeline> pass) {
+        if (context.options.enabled(rule)) {
+            run(pass);
+        }
+    }
+
+    private void run(BiFunction<Pipeline, Context, Pipeline> pass) {
+        pipeline = pass.apply(pipeline, context);
     }
 }

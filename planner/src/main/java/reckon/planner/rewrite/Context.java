@@ -1,0 +1,102 @@
+package reckon.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.BiFunction;
+import reckon.plan.ColumnFactory;
+import reckon.plan.Pipeline;
+import reckon.plan.Pipeline.Role;
+import reckon.plan.Pipeline.Step;
+import reckon.plan.Rel;
+import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
+import reckon.planner.Statistics;
+import reckon.planner.estimate.Estimator;
+import reckon.planner.rewrite.Rewritten.Note;
+
+/** What the passes over one pipeline share: the source of new names, the options, and the notes so far. */
+final class Context {
+    final ColumnFactory columns;
+    final PlanOptions options;
+    private final Statistics statistics;
+    private final Set<String> stepNames = new HashSet<>();
+    private final List<Note> notes = new ArrayList<>();
+
+    Context(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+        this.columns = new ColumnFactory(pipeline.nextColumnId());
+        this.statistics = statistics;
+        this.options = options;
+        pipeline.steps().forEach(step -> stepNames.add(step.name().toLowerCase(Locale.ROOT)));
+    }
+
+    /** One step while it is rewritten. The views that are split from it are placed before it. */
+    final class Site {
+        private final Step step;
+        private final List<Step> placed;
+
+        Site(Step step, List<Step> placed) {
+            this.step = step;
+            this.placed = placed;
+        }
+
+        /** Makes the operator a view. Its reader has the same column ids, until {@link FreshIds} has run. */
+        Rel.Read share(Rel rel, String purpose) {
+            String name = newStepName(step.name(), purpose);
+            placed.add(new Step(name, Role.VIEW, rel, step.line()));
+            return new Rel.Read(name, rel.columns(), rel.columns());
+        }
+
+        int line() {
+            return step.line();
+        }
+
+        void applied(Rule rule, String text) {
+            note(rule.label(), true, text);
+        }
+
+        /** Rules run repeatedly and views are merged, so the first step that a text is said of keeps it. */
+        void note(String rule, boolean applied, String text) {
+            if (notes.stream().noneMatch(note -> note.text().equals(text))) {
+                notes.add(new Note(rule, step.name(), applied, text));
+            }
+        }
+    }
+
+    /** Replaces each step's body, first step first. */
+    Pipeline mapSteps(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
+        List<Step> steps = new ArrayList<>();
+        for (Step step : pipeline.steps()) {
+            Rel body = map.apply(step.body(), new Site(step, steps));
+            steps.add(step.withBody(body));
+        }
+        return withSteps(pipeline, steps);
+    }
+
+    /** Replaces each operator, inputs first. */
+    Pipeline mapOperators(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
+        return mapSteps(pipeline, (body, site) -> Rels.bottomUp(body, rel -> map.apply(rel, site)));
+    }
+
+    Pipeline withSteps(Pipeline pipeline, List<Step> steps) {
+        return new Pipeline(pipeline.sources(), List.copyOf(steps), columns.nextId());
+    }
+
+    Estimator estimator(Pipeline pipeline) {
+        return new Estimator(pipeline, statistics);
+    }
+
+    String newStepName(String parent, String purpose) {
+        String name = parent + " (" + purpose + ")";
+        for (int i = 2; !stepNames.add(name.toLowerCase(Locale.ROOT)); i++) {
+            name = parent + " (" + purpose + " " + i + ")";
+        }
+        return name;
+    }
+
+    List<Note> notes() {
+        return List.copyOf(notes);
+    }
+}

@@ -1,0 +1,25 @@
+package reckon.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import reckon.plan.Pipeline;
+import reckon.plan.Pipeline.Step;
+
+/** A view that no output or check depends on is not computed, raises no error and uses no numbers. */
+final class DropUnreadViews {
+    private DropUnreadViews() {}
+
+    static Pipeline apply(Pipeline pipeline, Context context) {
+        Set<String> read = new HashSet<>();
+        List<Step> kept = new ArrayList<>();
+        for (Step step : pipeline.steps().reversed()) {
+            if (step.role() != Pipeline.Role.VIEW || read.contains(step.name())) {
+                kept.add(step);
+                Rels.readSteps(step.body()).forEach(read::add);
+            }
+        }
+        return context.withSteps(pipeline, kept.reversed());
+    }
+}

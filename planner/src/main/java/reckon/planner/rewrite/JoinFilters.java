@@ -1,0 +1,177 @@
+package reckon.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Rel;
+import reckon.plan.Rel.JoinKind;
+import reckon.planner.ExprText;
+
+/**
+ * Moves filters through one join. Those that read both sides of an inner join become its keys or its condition, and
+ * what is known of one side's keys is tried on the other's.
+ */
+record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
+    Rel push(Rel.Join join, List<MovingFilter> filters) {
+        return join.kind() == JoinKind.INNER ? inner(join, filters) : other(join, filters);
+    }
+
+    private Rel inner(Rel.Join join, List<MovingFilter> filters) {
+        List<MovingFilter> own = MovingFilter.required(join.condition());
+        MoveFilters.Routes routes = mover.route(join, join.inputs(), Rels.concat(own, filters));
+        List<Expr> condition = new ArrayList<>();
+        List<MovingFilter> above = new ArrayList<>();
+        for (MovingFilter filter : routes.staying()) {
+            Expr predicate = filter.predicate();
+            boolean readsBoth = !Rels.covers(join.left(), predicate) && !Rels.covers(join.right(), predicate);
+            boolean mayMeetAllPairs = !Raising.canRaise(predicate)
+                    || Rels.isCrossProduct(join)
+                    || (join.keys().isEmpty() && own.contains(filter));
+            if (readsBoth && mayMeetAllPairs && !filter.optional()) {
+                condition.add(predicate);
+            } else {
+                above.add(filter);
+            }
+        }
+        Keys keys = new Keys(join, condition);
+        Rel left = mover.push(
+                join.left(), Rels.concat(routes.first(), inferred(join.right(), routes.last(), keys.rightToLeft())));
+        Rel right = mover.push(
+                join.right(), Rels.concat(routes.last(), inferred(join.left(), routes.first(), keys.leftToRight())));
+        return landing.land(keys.join(left, right, context), above);
+    }
+
+    /**
+     * A right row that matches nothing can go, except from a FULL join, which shows it, and from a MARK join, where a
+     * NULL in it makes marks NULL.
+     */
+    private Rel other(Rel.Join join, List<MovingFilter> filters) {
+        MoveFilters.Routes routes = mover.route(join, join.inputs(), filters);
+        boolean dropsUnmatched = join.kind() != JoinKind.FULL && join.kind() != JoinKind.MARK && mover.enabled();
+        List<MovingFilter> forLeft = new ArrayList<>(routes.first());
+        List<MovingFilter> forRight = new ArrayList<>();
+        List<Expr> condition = new ArrayList<>();
+        for (Expr term : join.condition().conjuncts()) {
+            if (dropsUnmatched && !Raising.canRaise(term) && Rels.covers(join.right(), term)) {
+                forRight.addAll(MovingFilter.required(term));
+            } else if (join.kind() == JoinKind.SEMI && !Raising.canRaise(term) && Rels.covers(join.left(), term)) {
+                forLeft.addAll(MovingFilter.required(term));
+            } else {
+                condition.add(term);
+            }
+        }
+        Keys keys = new Keys(join, List.of());
+        if (join.kind() == JoinKind.SEMI) {
+            forLeft.addAll(inferred(join.right(), forRight, keys.rightToLeft()));
+        }
+        Rel left = mover.push(join.left(), forLeft);
+        if (dropsUnmatched) {
+            // Only from what was applied: a left row that an optional filter would have dropped must keep its match.
+            forRight.addAll(inferred(left, List.of(), keys.leftToRight()));
+        }
+        Rel right = mover.push(join.right(), forRight);
+        return landing.land(
+                new Rel.Join(join.kind(), left, right, join.keys(), Expr.and(condition), join.mark()),
+                routes.staying());
+    }
+
+    private List<MovingFilter> inferred(Rel side, List<MovingFilter> coming, Map<Column, Column> otherSide) {
+        if (!mover.enabled()) {
+            return List.of();
+        }
+        List<Expr> facts =
+                Rels.concat(
+                                landing.known().of(side),
+                                coming.stream().map(MovingFilter::predicate).toList())
+                        .stream()
+                        .filter(fact -> !fact.reads().isEmpty()
+                                && !Raising.canRaise(fact)
+                                && FilterLegality.treatsEqualsAlike(fact))
+                        .toList();
+        return MovingFilter.optional(Expr.and(KnownPredicates.renamed(facts, otherSide)));
+    }
+
+    /** The equalities of a join, with the left side's expression on the left, and the rest of its condition. */
+    private static final class Keys {
+        private final Rel.Join join;
+        private final List<Expr.Compare> equalities = new ArrayList<>();
+        private final List<Expr> rest = new ArrayList<>();
+
+        Keys(Rel.Join join, List<Expr> condition) {
+            this.join = join;
+            for (Rel.JoinKey key : join.keys()) {
+                equalities.add(new Expr.Compare(
+                        key.nullsEqual() ? Comparison.NOT_DISTINCT : Comparison.EQUAL,
+                        key.left().ref(),
+                        key.right().ref()));
+            }
+            condition.forEach(this::add);
+        }
+
+        private void add(Expr term) {
+            if (term instanceof Expr.Compare(Comparison comparison, Expr first, Expr second)
+                    && (comparison == Comparison.EQUAL || comparison == Comparison.NOT_DISTINCT)
+                    && first.type().equals(second.type())) {
+                if (Rels.covers(join.left(), first) && Rels.covers(join.right(), second)) {
+                    equalities.add(new Expr.Compare(comparison, first, second));
+                    return;
+                }
+                if (Rels.covers(join.left(), second) && Rels.covers(join.right(), first)) {
+                    equalities.add(new Expr.Compare(comparison, second, first));
+                    return;
+                }
+            }
+            rest.add(term);
+        }
+
+        Map<Column, Column> leftToRight() {
+            Map<Column, Column> partners = new LinkedHashMap<>();
+            for (Expr.Compare equality : equalities) {
+                if (equality.left() instanceof Expr.Ref left && equality.right() instanceof Expr.Ref right) {
+                    partners.putIfAbsent(left.column(), right.column());
+                }
+            }
+            return partners;
+        }
+
+        Map<Column, Column> rightToLeft() {
+            Map<Column, Column> partners = new HashMap<>();
+            leftToRight().forEach((left, right) -> partners.putIfAbsent(right, left));
+            return partners;
+        }
+
+        Rel join(Rel left, Rel right, Context context) {
+            List<Assignment> onLeft = new ArrayList<>();
+            List<Assignment> onRight = new ArrayList<>();
+            List<Rel.JoinKey> keys = equalities.stream()
+                    .distinct()
+                    .map(equality -> new Rel.JoinKey(
+                            column(equality.left(), onLeft, context),
+                            column(equality.right(), onRight, context),
+                            equality.comparison() == Comparison.NOT_DISTINCT))
+                    .toList();
+            Rel joined = new Rel.Join(
+                    JoinKind.INNER,
+                    Rels.extend(left, onLeft),
+                    Rels.extend(right, onRight),
+                    keys,
+                    Expr.and(rest.stream().distinct().toList()),
+                    null);
+            return Rels.keep(joined, join.columns());
+        }
+
+        private static Column column(Expr value, List<Assignment> computed, Context context) {
+            if (value instanceof Expr.Ref ref) {
+                return ref.column();
+            }
+            computed.add(new Assignment(context.columns.create(ExprText.of(value), value.type()), value));
+            return computed.getLast().column();
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package reckon.planner.rewrite;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+
+/** Makes one projection of two, unless a value would be computed twice, and none of one that changes nothing. */
+final class MergeProjections {
+    private MergeProjections() {}
+
+    static Rel merge(Rel.Project outer) {
+        Rel.Project merged = outer;
+        if (outer.input() instanceof Rel.Project inner && !repeatsWork(outer, inner)) {
+            UnaryOperator<Expr> inline = Rels.inlining(inner.assignments());
+            merged = new Rel.Project(
+                    inner.input(),
+                    outer.assignments().stream()
+                            .map(assignment -> new Assignment(assignment.column(), inline.apply(assignment.value())))
+                            .toList());
+        }
+        return merged.assignments().stream().allMatch(Assignment::isKept)
+                ? Rels.keep(merged.input(), merged.columns())
+                : merged;
+    }
+
+    private static boolean repeatsWork(Rel.Project outer, Rel.Project inner) {
+        List<Column> uses = new ArrayList<>();
+        outer.assignments()
+                .forEach(assignment -> assignment.value().substitute(column -> {
+                    uses.add(column);
+                    return column.ref();
+                }));
+        return inner.assignments().stream()
+                .filter(assignment ->
+                        !(assignment.value() instanceof Expr.Ref || assignment.value() instanceof Expr.Literal))
+                .anyMatch(assignment -> Collections.frequency(uses, assignment.column()) > 1);
+    }
+}

@@ -1,0 +1,70 @@
+package reckon.planner.rewrite;
+
+import java.util.Set;
+import reckon.plan.AggregateCall;
+import reckon.plan.WindowCall;
+import reckon.plan.WindowCall.BoundKind;
+
+/** Which calls give another result when their rows arrive in another order. A function not listed here does. */
+final class OrderSensitivity {
+    private static final Set<String> IN_ANY_ORDER = Set.of(
+            "count",
+            "count_star",
+            "count_if",
+            "countif",
+            "regr_count",
+            "approx_count_distinct",
+            "min",
+            "max",
+            "bool_and",
+            "bool_or",
+            "bit_and",
+            "bit_or",
+            "bit_xor",
+            "bitstring_agg",
+            "histogram",
+            "histogram_exact",
+            "median",
+            "quantile",
+            "quantile_cont",
+            "quantile_disc",
+            "mad");
+    /** Exact on integers and decimals, but rounded at each step on floating point. */
+    private static final Set<String> SUMS = Set.of("sum", "sum_no_overflow", "avg", "mean");
+
+    private static final Set<String> RANKS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
+    private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
+
+    private OrderSensitivity() {}
+
+    static boolean dependsOnOrder(AggregateCall call) {
+        if (SUMS.contains(call.function())) {
+            return call.arguments().getFirst().type().isFloatingPoint();
+        }
+        return !IN_ANY_ORDER.contains(call.function()) && !RANKS.contains(call.function());
+    }
+
+    /**
+     * Whether order matters only to rounding. Other calls show the order itself, and must agree on it: {@code first(a)}
+     * and {@code first(b)} come from one row.
+     */
+    static boolean onlyRounds(AggregateCall call) {
+        return SUMS.contains(call.function());
+    }
+
+    /** Whether peers can get different results, so that it matters which of them stands where. */
+    static boolean tellsPeersApart(WindowCall call) {
+        if (RANKS.contains(call.function())) {
+            return false;
+        }
+        WindowCall.Frame frame = call.frame();
+        boolean whole = frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
+                && frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING;
+        return BY_POSITION.contains(call.function()) || (frame.unit() == WindowCall.Unit.ROWS && !whole);
+    }
+
+    /** Whether the call raises on no input. */
+    static boolean onlyRanks(WindowCall call) {
+        return RANKS.contains(call.function()) || call.function().equals("row_number");
+    }
+}

@@ -1,0 +1,158 @@
+package reckon.planner.rewrite;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+
+/** Which expressions can fail on some row. Whatever is not known to be safe can. */
+final class Raising {
+    private static final Set<String> SAFE_FUNCTIONS = Set.of(
+            "~~",
+            "!~~",
+            "~~*",
+            "!~~*",
+            "||",
+            "concat",
+            "concat_ws",
+            "contains",
+            "prefix",
+            "suffix",
+            "starts_with",
+            "ends_with",
+            "strpos",
+            "instr",
+            "position",
+            "length",
+            "len",
+            "strlen",
+            "char_length",
+            "lower",
+            "upper",
+            "lcase",
+            "ucase",
+            "trim",
+            "ltrim",
+            "rtrim",
+            "replace",
+            "reverse",
+            "md5",
+            "hash",
+            "coalesce",
+            "least",
+            "greatest",
+            "isnan",
+            "isinf",
+            "isfinite",
+            "list_contains",
+            "struct_extract",
+            "struct_extract_at",
+            "year",
+            "quarter",
+            "month",
+            "day",
+            "dayofmonth",
+            "dayofweek",
+            "dayofyear",
+            "isodow",
+            "week",
+            "hour",
+            "minute",
+            "second");
+    /** These fail only on absurd positions, which a short literal is not. */
+    private static final Set<String> SUBSTRINGS = Set.of("substring", "substr", "left", "right");
+
+    private static final Set<String> DATE_PARTS = Set.of("year", "quarter", "month", "day", "week", "dow", "doy");
+    /** Their failures are of the kinds that TRY catches. */
+    private static final Set<String> CATCHABLE_FUNCTIONS =
+            Set.of("+", "-", "*", "/", "//", "%", "abs", "round", "ln", "log", "sqrt");
+
+    private static final List<Kind> SIGNED =
+            List.of(Kind.TINYINT, Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.HUGEINT);
+    private static final List<Integer> SIGNED_DIGITS = List.of(3, 5, 10, 19, 39);
+
+    private Raising() {}
+
+    /** A choice counts as raising too: both must meet exactly the rows that they were written for. */
+    static boolean canRaise(Expr expr) {
+        if (expr instanceof Expr.Call call && call.function().equals("try")) {
+            return !isCatchable(call.arguments().getFirst());
+        }
+        return raisesItself(expr) || expr.operands().stream().anyMatch(Raising::canRaise);
+    }
+
+    /**
+     * A test that cannot raise, and that keeps every row on which the predicate holds or raises. So it can run early,
+     * and leave the verdict on a bad row to the predicate itself.
+     */
+    static Optional<Expr> lenient(Expr predicate) {
+        if (!canRaise(predicate)) {
+            return Optional.of(predicate);
+        }
+        return isCatchable(predicate)
+                ? Optional.of(Expr.call(
+                        "coalesce", Type.BOOLEAN, Expr.call("try", Type.BOOLEAN, predicate), Expr.Literal.TRUE))
+                : Optional.empty();
+    }
+
+    private static boolean isCatchable(Expr expr) {
+        boolean caught = expr instanceof Expr.Cast
+                || (expr instanceof Expr.Call call && CATCHABLE_FUNCTIONS.contains(call.function()));
+        return (caught || !raisesItself(expr)) && expr.operands().stream().allMatch(Raising::isCatchable);
+    }
+
+    private static boolean raisesItself(Expr expr) {
+        return switch (expr) {
+            case Expr.Call call -> call.isVolatile() || !isSafe(call);
+            case Expr.Cast cast -> !cast.tryCast() && !alwaysFits(cast.input().type(), cast.to());
+            case Expr.Template _ -> true;
+            case Expr.Ref _,
+                    Expr.Literal _,
+                    Expr.TaskIndex _,
+                    Expr.Compare _,
+                    Expr.And _,
+                    Expr.Or _,
+                    Expr.Not _,
+                    Expr.IsNull _,
+                    Expr.In _,
+                    Expr.Case _ -> false;
+        };
+    }
+
+    private static boolean isSafe(Expr.Call call) {
+        List<Expr> arguments = call.arguments();
+        if (SUBSTRINGS.contains(call.function())) {
+            return arguments.stream()
+                    .skip(1)
+                    .allMatch(argument -> text(argument).matches("-?[0-9]{1,9}"));
+        }
+        if (call.function().equals("date_part")) {
+            return DATE_PARTS.contains(text(arguments.getFirst()).toLowerCase(Locale.ROOT))
+                    && Set.of(Kind.DATE, Kind.TIMESTAMP)
+                            .contains(arguments.getLast().type().kind());
+        }
+        return SAFE_FUNCTIONS.contains(call.function()) || call.function().equals("try");
+    }
+
+    private static String text(Expr expr) {
+        return expr instanceof Expr.Literal(Type _, String text) && text != null ? text : "";
+    }
+
+    private static boolean alwaysFits(Type from, Type to) {
+        int fromRank = SIGNED.indexOf(from.kind());
+        boolean exact = fromRank >= 0 || from.kind() == Kind.DECIMAL;
+        if (to.kind() == Kind.DECIMAL && exact) {
+            int digits = fromRank >= 0 ? SIGNED_DIGITS.get(fromRank) : from.width() - from.scale();
+            return to.scale() >= from.scale() && to.width() - to.scale() >= digits;
+        }
+        return from.equals(to)
+                || to.equals(Type.VARCHAR)
+                || (fromRank >= 0 && SIGNED.indexOf(to.kind()) >= fromRank)
+                || (to.kind() == Kind.DOUBLE && (exact || from.kind() == Kind.FLOAT))
+                || (from.kind() == Kind.BOOLEAN && SIGNED.contains(to.kind()))
+                || (from.kind() == Kind.TIMESTAMP && to.kind() == Kind.DATE);
+    }
+}
