@@ -1,15 +1,51 @@
 package reckon.task;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 
-/** Runs tasks. One serves a whole worker process, and any thread may call it. */
+/**
+ * Runs tasks. One serves a whole worker process, and any thread may call it. DuckDB recurses on the caller's stack, so
+ * a thread that runs tasks should have {@link #STACK_BYTES}.
+ */
 public final class Kernel implements AutoCloseable {
-    /** @param scratch a folder of its own, for rows that do not fit in memory */
-    public Kernel(Path scratch, int slots, MemorySplit memory) {}
+    public static final long STACK_BYTES = 32L << 20;
+    private static final long CANCELLATION_POLL_MILLIS = 50;
+
+    private final MemorySplit memory;
+    private final BroadcastCache broadcasts;
+    private final List<Slot> slots = new ArrayList<>();
+    private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
+    private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("task-cancellation").factory());
+
+    /**
+     * @param scratch a folder of its own, for rows that do not fit in memory
+     * @param slots how many tasks may run at once
+     */
+    @SuppressWarnings("FutureReturnValueIgnored") // The watcher runs until it is shut down.
+    public Kernel(Path scratch, int slots, MemorySplit memory) {
+        this.memory = memory;
+        this.broadcasts = new BroadcastCache(memory.broadcastBytes());
+        for (int i = 0; i < slots; i++) {
+            this.slots.add(new Slot(scratch.resolve("slot-" + i), memory.duckBytesPerSlot()));
+        }
+        idle.addAll(this.slots);
+        watcher.scheduleWithFixedDelay(
+                () -> this.slots.forEach(Slot::interruptIfCancelled),
+                CANCELLATION_POLL_MILLIS,
+                CANCELLATION_POLL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
 
     /**
      * Runs one attempt on the calling thread. Every failure is a {@link reckon.plan.ReckonException}; a cancelled
@@ -17,17 +53,33 @@ public final class Kernel implements AutoCloseable {
      *
      * @param attempt unique within the run, and safe in a file name
      */
-    @SuppressWarnings("DoNotCallSuggester") // Only the signature exists so far.
     public TaskReport run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
-        throw new UnsupportedOperationException("The kernel runs no tasks yet");
+        Slot slot = idle.pollFirst();
+        if (slot == null) {
+            throw new IllegalStateException("More than " + slots.size() + " tasks were started at once");
+        }
+        try {
+            Attempt identity = new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports);
+            return StepRunner.run(identity, slot, new MemoryBudget(memory.operatorBytesPerSlot()), broadcasts);
+        } finally {
+            idle.addFirst(slot);
+        }
     }
 
     /** Drops what is cached for a run. */
-    public void forget(String runId) {}
+    public void forget(String runId) {
+        broadcasts.forget(runId);
+    }
 
     /** Runs a small workload through the common paths, so that the first real task does not pay for loading them. */
     public void warmUp() {}
 
+    /** Call it once no task is running. */
     @Override
-    public void close() {}
+    public void close() {
+        watcher.shutdownNow();
+        for (Slot slot = idle.poll(); slot != null; slot = idle.poll()) {
+            slot.closeDatabases();
+        }
+    }
 }

@@ -23,8 +23,8 @@ import reckon.plan.ReckonException;
 public record MemorySplit(
         long heapBytes, long keptBlockBytes, long broadcastBytes, long operatorBytesPerSlot, long duckBytesPerSlot) {
     private static final long FIXED_BYTES = 200L << 20;
-    /** With less, DuckDB cannot hold the buffers that it needs in order to spill. */
-    private static final long LEAST_BYTES_PER_SLOT = 200L << 20;
+    /** This is slow, and a wide sort or aggregate may not fit. With less, not even a small task would. */
+    private static final long LEAST_BYTES_PER_SLOT = 90L << 20;
 
     public static MemorySplit of(long workerBytes, int slots) {
         long leastBytes = FIXED_BYTES + slots * LEAST_BYTES_PER_SLOT;

@@ -55,7 +55,7 @@ public final class Databases {
             return options;
         }
 
-        /** What must run next, in order. After them a connection can change only its time zone. */
+        /** What must run next, in order. After them a connection can change only its time zone and result buffer. */
         public List<String> confinement() {
             List<String> statements = new ArrayList<>();
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
@@ -66,7 +66,7 @@ public final class Databases {
                     + Sql.list(folders.stream()
                             .map(folder -> folder.toAbsolutePath().normalize().toString())
                             .toList()));
-            statements.add("SET allowed_configs = ['TimeZone']");
+            statements.add("SET allowed_configs = ['TimeZone', 'max_streaming_buffer_size']");
             statements.add("SET enable_external_access = false");
             statements.add("SET lock_configuration = true");
             return statements;

@@ -1,0 +1,31 @@
+package reckon.duck;
+
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+
+/** Gives DuckDB's errors their kind, by the class that opens the message: the rest of it may quote a user's data. */
+final class Errors {
+    private Errors() {}
+
+    static ReckonException at(long message) {
+        return of(message == 0 ? "Unknown Error" : Api.MEMORY.getString(message));
+    }
+
+    static ReckonException of(String message) {
+        // What follows is an excerpt of generated SQL, which tells the pipeline's author nothing.
+        int excerpt = message.indexOf("\n\nLINE ");
+        String cause = excerpt < 0 ? message : message.substring(0, excerpt);
+        if (cause.startsWith("Out of Memory Error")) {
+            Kind kind = cause.contains("max_temp_directory_size") ? Kind.DISK_FULL : Kind.MEMORY;
+            return new ReckonException(kind, cause.lines().findFirst().orElseThrow());
+        }
+        if (cause.startsWith("IO Error")) {
+            return new ReckonException(isDiskFull(cause) ? Kind.DISK_FULL : Kind.TRANSIENT, cause);
+        }
+        return new ReckonException(cause.startsWith("INTERRUPT Error") ? Kind.TRANSIENT : Kind.DATA, cause);
+    }
+
+    private static boolean isDiskFull(String cause) {
+        return cause.contains("No space left on device") || cause.contains("Disk quota exceeded");
+    }
+}

@@ -1,0 +1,21 @@
+package reckon.task;
+
+import reckon.plan.ReckonException;
+import reckon.plan.RunSettings;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskPorts;
+
+/** One attempt at one task. */
+record Attempt(StagePlan plan, RunSettings run, Stage stage, int task, String name, TaskPorts ports) {
+    void checkWanted() {
+        if (ports.isCancelled()) {
+            throw new ReckonException(ReckonException.Kind.TRANSIENT, "The attempt was cancelled");
+        }
+    }
+
+    /** The folder or address that a source's paths are relative to. */
+    String rootOf(int source) {
+        return plan.sources().get(source).spec().published() ? run.warehouse() : run.input();
+    }
+}

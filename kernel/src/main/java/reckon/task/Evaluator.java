@@ -1,0 +1,106 @@
+package reckon.task;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchBuffer;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.duck.Query;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+
+/**
+ * Lets DuckDB compute expressions for a stream. Only the columns that they read go in and only their values come out,
+ * in the same order, so the other columns never leave Java.
+ *
+ * <p>The other columns wait while DuckDB reads ahead. When too many do, its input ends, and the query is executed again
+ * for the rest. That is the exception, since DuckDB plans a prepared query anew for each execution.
+ */
+final class Evaluator implements BatchStream {
+    private final Task task;
+    private final List<Assignment> assignments;
+    private final List<Column> arguments;
+    private final int[] positions;
+    private final BatchStream input;
+    private final Queue<Batch> waiting = new ArrayDeque<>();
+    private final BatchBuffer values = new BatchBuffer();
+    private long waitingBytes;
+    private @Nullable Batch ahead;
+    private @Nullable Query query;
+
+    /** Its batches have the layout's columns, and then the assigned ones. */
+    Evaluator(Task task, List<Assignment> assignments, BatchStream input, List<Column> layout) {
+        this.task = task;
+        this.assignments = assignments;
+        this.arguments = reads(assignments);
+        this.positions = Batches.positions(arguments, layout);
+        this.input = input;
+    }
+
+    static List<Column> reads(List<Assignment> assignments) {
+        return assignments.stream()
+                .map(assignment -> List.copyOf(assignment.value().reads()))
+                .reduce(List.of(), Layouts::union);
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        while (waiting.isEmpty() || values.rows() < waiting.element().rows()) {
+            Batch computed = query == null ? null : query.next();
+            if (computed != null) {
+                values.add(computed);
+            } else if (!waiting.isEmpty() || values.rows() > 0) {
+                throw new IllegalStateException("DuckDB did not compute one value for each row");
+            } else if (!execute()) {
+                return null;
+            }
+        }
+        Batch batch = waiting.remove();
+        waitingBytes -= Batches.sizeInBytes(batch);
+        Batch all = values.take();
+        if (all.rows() > batch.rows()) {
+            values.add(Batches.slice(all, batch.rows(), all.rows() - batch.rows()));
+        }
+        return Batches.extend(batch, Batches.slice(all, 0, batch.rows()).vectors());
+    }
+
+    /** Starts an execution, unless the input has ended. */
+    private boolean execute() {
+        ahead = input.next();
+        if (query == null) {
+            query = ahead == null ? null : prepare();
+        } else if (ahead == null) {
+            query.close();
+        } else {
+            query.restart();
+        }
+        return ahead != null;
+    }
+
+    private @Nullable Batch nextArguments() {
+        Batch batch = ahead != null || waitingBytes > task.budget().limitBytes() / 16 ? ahead : input.next();
+        ahead = null;
+        if (batch == null) {
+            return null;
+        }
+        waiting.add(batch);
+        waitingBytes += Batches.sizeInBytes(batch);
+        return Batches.pick(batch, positions);
+    }
+
+    private Query prepare() {
+        Fragment fragment = new Fragment(task.attempt().task());
+        String rows = fragment.addRepeatable(arguments, () -> this::nextArguments);
+        Rel project = new Rel.Project(new Rel.Values(arguments, List.of()), assignments);
+        return fragment.prepare(
+                task.slot().database(),
+                project,
+                project.columns(),
+                rel -> rel instanceof Rel.Values ? Optional.of(rows) : Optional.empty());
+    }
+}

@@ -1,0 +1,28 @@
+package reckon.task;
+
+import java.io.UncheckedIOException;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+
+/** Gives whatever ended an attempt a kind, and says where it happened. */
+final class Failures {
+    private Failures() {}
+
+    static ReckonException explain(Throwable failure, String step) {
+        String place = "In " + step + ": ";
+        return switch (failure) {
+            case ReckonException known -> new ReckonException(known.kind(), place + known.getMessage(), known);
+            case UncheckedIOException io -> {
+                String cause = String.valueOf(io.getCause());
+                boolean full = cause.contains("No space left on device") || cause.contains("Disk quota exceeded");
+                yield new ReckonException(full ? Kind.DISK_FULL : Kind.TRANSIENT, place + cause, io);
+            }
+            case OutOfMemoryError error ->
+                new ReckonException(Kind.MEMORY, place + "the worker ran out of memory: " + error.getMessage(), error);
+            case StackOverflowError error ->
+                new ReckonException(Kind.DATA, place + "the query is nested too deeply", error);
+            // A fault of ours, which may depend on this worker's state. The number of attempts is bounded.
+            default -> new ReckonException(Kind.TRANSIENT, place + "internal error: " + failure, failure);
+        };
+    }
+}

@@ -1,0 +1,81 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.RowFilter;
+import reckon.columns.RowFilters;
+import reckon.columns.Vector;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+
+/**
+ * A predicate, cut into the terms that Java tests and the rest. Java's terms cannot raise and go first, so the rest
+ * meets no row that it would not have met.
+ */
+record Filters(List<RowFilter> compiled, List<Expr> rest) {
+    private static final Column PASSES = new Column(Integer.MAX_VALUE, "passes", Type.BOOLEAN);
+
+    static Filters of(Expr predicate) {
+        List<RowFilter> compiled = new ArrayList<>();
+        List<Expr> rest = new ArrayList<>();
+        for (Expr term : predicate.conjuncts()) {
+            RowFilters.compile(term).ifPresentOrElse(compiled::add, () -> rest.add(term));
+        }
+        return new Filters(compiled, rest);
+    }
+
+    static List<Column> reads(List<RowFilter> filters) {
+        return filters.stream().map(RowFilter::columns).reduce(List.of(), Layouts::union);
+    }
+
+    /** Copies only the columns that are wanted or still to be tested. */
+    static BatchStream apply(List<RowFilter> filters, BatchStream input, List<Column> layout, List<Column> wanted) {
+        if (filters.isEmpty()) {
+            return Streams.pick(input, layout, wanted);
+        }
+        int[] kept = Batches.positions(wanted, layout);
+        List<int[]> tested = filters.stream()
+                .map(filter -> Batches.positions(filter.columns(), layout))
+                .toList();
+        return Streams.map(input, batch -> {
+            int[] rows = new int[batch.rows()];
+            int count = filters.getFirst().select(Batches.pick(batch, tested.getFirst()), rows);
+            for (int i = 1; i < filters.size() && count > 0; i++) {
+                count = narrow(filters.get(i), Batches.keep(Batches.pick(batch, tested.get(i)), rows, count), rows);
+            }
+            return Batches.keep(Batches.pick(batch, kept), rows, count);
+        });
+    }
+
+    /** @param rows where each of the candidates stands in the whole batch; only those that pass are left */
+    private static int narrow(RowFilter filter, Batch candidates, int[] rows) {
+        int[] passing = new int[candidates.rows()];
+        int count = filter.select(candidates, passing);
+        for (int i = 0; i < count; i++) {
+            rows[i] = rows[passing[i]];
+        }
+        return count;
+    }
+
+    static BatchStream evaluate(
+            Task task, Expr predicate, BatchStream input, List<Column> layout, List<Column> wanted) {
+        // As a value, "x <> 0 AND 1 / x > 1" would compute both terms for every row. As a condition it does not.
+        Expr passes = new Expr.Case(List.of(predicate), List.of(Expr.Literal.TRUE), Expr.Literal.FALSE);
+        int[] kept = Batches.positions(wanted, layout);
+        return Streams.map(new Evaluator(task, List.of(new Assignment(PASSES, passes)), input, layout), batch -> {
+            long[] flags = ((Vector.Longs) batch.vector(layout.size())).values();
+            int[] rows = new int[batch.rows()];
+            int count = 0;
+            for (int row = 0; row < rows.length; row++) {
+                rows[count] = row;
+                count += (int) flags[row];
+            }
+            return Batches.keep(Batches.pick(batch, kept), rows, count);
+        });
+    }
+}

@@ -1,0 +1,150 @@
+package reckon.task;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Canonical;
+import reckon.columns.KeyTable;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.Rel.JoinKind;
+
+/** Probes a {@link JoinTable} with the left rows. Where each of them has one match, their columns are not copied. */
+final class HashJoin implements BatchStream {
+    private static final int MATCHES_PER_BATCH = 8192;
+
+    private final JoinKind kind;
+    private final JoinTable table;
+    private final BatchStream left;
+    private final Canonical keys;
+    private final int[] leftKept;
+    private final Batch rightKept;
+    private final List<Rel.JoinKey> keyPairs;
+    private final int[] outputOrder;
+
+    // Where a batch with many matches was left off: its next row, and for each row the next match.
+    private Batch probes = new Batch(0, List.of());
+    private int[] matches = new int[0];
+    private int position;
+
+    HashJoin(Rel.Join join, JoinTable table, BatchStream left, List<Column> leftLayout, List<Column> wanted) {
+        this.kind = join.kind();
+        this.table = table;
+        this.left = left;
+        this.keyPairs = join.keys();
+        this.keys = new Canonical(join.keys().stream().map(Rel.JoinKey::left).toList(), leftLayout);
+        List<Column> fromLeft = Layouts.only(leftLayout, wanted);
+        List<Column> fromRight = Layouts.only(table.layout(), wanted);
+        this.leftKept = Batches.positions(fromLeft, leftLayout);
+        // Gathering NULLs needs a row to exist.
+        this.rightKept = table.rows().rows() == 0
+                ? new Batch(
+                        1,
+                        fromRight.stream()
+                                .map(column -> Vectors.nulls(column.type(), 1))
+                                .toList())
+                : Batches.pick(table.rows(), Batches.positions(fromRight, table.layout()));
+        List<Column> added =
+                kind == JoinKind.MARK ? Stream.ofNullable(join.mark()).toList() : fromRight;
+        this.outputOrder = Batches.positions(wanted, Layouts.followedBy(fromLeft, added));
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        while (true) {
+            if (position == matches.length) {
+                Batch batch = left.next();
+                if (batch == null) {
+                    return null;
+                }
+                matches = find(keys.of(batch));
+                probes = Batches.pick(batch, leftKept);
+                position = 0;
+            }
+            boolean repeatsRows = !table.keys().isUnique() && (kind == JoinKind.INNER || kind == JoinKind.LEFT);
+            Batch joined = repeatsRows ? someMatches() : wholeBatch();
+            if (joined.rows() > 0) {
+                return Batches.pick(joined, outputOrder);
+            }
+        }
+    }
+
+    private int[] find(Batch canonicalKeys) {
+        int[] found = table.keys().find(canonicalKeys);
+        for (int key = 0; key < keyPairs.size(); key++) {
+            boolean[] nulls = canonicalKeys.vector(key).nulls();
+            if (nulls != null && !keyPairs.get(key).nullsEqual()) {
+                for (int row = 0; row < found.length; row++) {
+                    found[row] = nulls[row] ? KeyTable.NONE : found[row];
+                }
+            }
+        }
+        return found;
+    }
+
+    private Batch wholeBatch() {
+        position = matches.length;
+        return switch (kind) {
+            case INNER -> withRight(keep(true), matches);
+            case LEFT -> withRight(probes, matches);
+            case SEMI -> keep(true);
+            case ANTI -> keep(false);
+            case MARK -> {
+                long[] marks = new long[matches.length];
+                Arrays.setAll(marks, row -> matches[row] == KeyTable.NONE ? 0 : 1);
+                yield Batches.extend(probes, List.of(new Vector.Longs(marks, null)));
+            }
+            case FULL, SINGLE -> throw new IllegalArgumentException(kind + " joins are left to DuckDB");
+        };
+    }
+
+    /** Moves the kept rows' matches to the front. */
+    private Batch keep(boolean matched) {
+        int[] rows = new int[matches.length];
+        int count = 0;
+        for (int row = 0; row < rows.length; row++) {
+            int match = matches[row];
+            rows[count] = row;
+            matches[count] = match;
+            count += (match != KeyTable.NONE) == matched ? 1 : 0;
+        }
+        return Batches.keep(probes, rows, count);
+    }
+
+    private Batch someMatches() {
+        int[] leftRows = new int[MATCHES_PER_BATCH];
+        int[] rightRows = new int[MATCHES_PER_BATCH];
+        int count = 0;
+        while (position < matches.length && count < MATCHES_PER_BATCH) {
+            int match = matches[position];
+            if (match != KeyTable.NONE || kind == JoinKind.LEFT) {
+                leftRows[count] = position;
+                rightRows[count++] = match;
+            }
+            matches[position] = match == KeyTable.NONE ? match : table.keys().next(match);
+            if (matches[position] == KeyTable.NONE) {
+                position++;
+            }
+        }
+        return withRight(Batches.gather(probes, leftRows, count), rightRows);
+    }
+
+    private Batch withRight(Batch leftRows, int[] rightRows) {
+        int count = leftRows.rows();
+        boolean anyMissing =
+                kind == JoinKind.LEFT && Arrays.stream(rightRows, 0, count).anyMatch(row -> row < 0);
+        return Batches.extend(
+                leftRows,
+                rightKept.vectors().stream()
+                        .map(vector -> anyMissing
+                                ? Vectors.gatherOrNull(vector, rightRows, count)
+                                : Vectors.gather(vector, rightRows, count))
+                        .toList());
+    }
+}

@@ -1,0 +1,142 @@
+package reckon.task;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Pages;
+
+/**
+ * Rows that can be read many times, always in the order in which they were added. They stay in memory while the budget
+ * lasts, and may move to disk even while they are being read.
+ */
+final class HeldRows implements AutoCloseable {
+    private sealed interface Part {
+        record InMemory(Batch batch) implements Part {}
+
+        record OnDisk(long offset, int length, long checksum) implements Part {}
+    }
+
+    private final MemoryBudget.Share share;
+    private final Supplier<Path> folder;
+    private final List<Part> parts = new ArrayList<>();
+    private @Nullable FileChannel file;
+    private boolean closed;
+
+    HeldRows(MemoryBudget.Share share, Supplier<Path> folder) {
+        this.share = share;
+        this.folder = folder;
+    }
+
+    void add(Batch batch) {
+        boolean fits = share.resize(share.bytes() + Batches.sizeInBytes(batch));
+        parts.add(fits ? new Part.InMemory(batch) : write(batch));
+    }
+
+    HeldRows addAll(BatchStream rows) {
+        Streams.forEach(rows, this::add);
+        return this;
+    }
+
+    void spill() {
+        parts.replaceAll(part -> part instanceof Part.InMemory(Batch batch) ? write(batch) : part);
+        share.release();
+    }
+
+    BatchStream read() {
+        return new BatchStream() {
+            private int next;
+
+            @Override
+            public @Nullable Batch next() {
+                if (closed) {
+                    throw new IllegalStateException("Rows were read after they had been dropped");
+                }
+                if (next == parts.size()) {
+                    return null;
+                }
+                return switch (parts.get(next++)) {
+                    case Part.InMemory part -> part.batch();
+                    case Part.OnDisk part -> load(part);
+                };
+            }
+        };
+    }
+
+    /** Reads the rows for the last time. */
+    BatchStream take() {
+        return Streams.atEnd(read(), this::close);
+    }
+
+    private Part write(Batch batch) {
+        byte[] page = Pages.encode(batch);
+        try {
+            if (file == null) {
+                // On Unix the name goes at once, so not even a killed worker leaves the file behind.
+                Path path = folder.get().resolve("rows-" + UUID.randomUUID());
+                file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
+            }
+            long offset = file.position();
+            for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
+                file.write(bytes);
+            }
+            return new Part.OnDisk(offset, page.length, checksum(page));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Batch load(Part.OnDisk part) {
+        byte[] page = new byte[part.length()];
+        try {
+            for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
+                if (Objects.requireNonNull(file).read(bytes, part.offset() + bytes.position()) < 0) {
+                    throw new EOFException("A scratch file is shorter than what was written to it");
+                }
+            }
+            if (checksum(page) != part.checksum()) {
+                throw new IOException("A scratch file does not hold what was written to it");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Pages.decode(page);
+    }
+
+    private static long checksum(byte[] page) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(page);
+        return checksum.getValue();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        parts.clear();
+        share.release();
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package reckon.task;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import reckon.plan.Column;
+
+/** Lists of columns, which are told apart by their ids alone. */
+final class Layouts {
+    private Layouts() {}
+
+    /** The first columns, then those of the others that are new. */
+    static List<Column> union(Collection<Column> first, Collection<Column> second) {
+        Set<Integer> seen = new HashSet<>();
+        return Stream.concat(first.stream(), second.stream())
+                .filter(column -> seen.add(column.id()))
+                .toList();
+    }
+
+    static boolean contains(List<Column> layout, Column column) {
+        return layout.stream().anyMatch(other -> other.id() == column.id());
+    }
+
+    /** Those of the layout that are wanted, in the layout's order. */
+    static List<Column> only(List<Column> layout, List<Column> wanted) {
+        return layout.stream().filter(column -> contains(wanted, column)).toList();
+    }
+
+    static List<Column> followedBy(List<Column> first, List<Column> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

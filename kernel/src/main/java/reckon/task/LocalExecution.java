@@ -1,0 +1,119 @@
+package reckon.task;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import reckon.plan.RunSettings;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
+
+/**
+ * Runs a whole plan in this process, stage after stage, with its blocks in memory. It has no ledger and no retries:
+ * it is for tests of plans, and for profiles.
+ */
+public final class LocalExecution implements AutoCloseable {
+    /** @param receivedRows over all edges that the task reads, without broadcasts */
+    public record FinishedTask(int stage, int task, TaskReport report, long receivedRows, double seconds) {}
+
+    private final Path scratch;
+    private final Kernel kernel;
+    private final ExecutorService threads;
+    private int runs;
+
+    /** Each thread has the memory of a worker of 1 GiB. */
+    public LocalExecution(Path scratch, int threads) {
+        this(scratch, threads, MemorySplit.of((long) threads << 30, threads));
+    }
+
+    public LocalExecution(Path scratch, int threads, MemorySplit memory) {
+        this.scratch = scratch;
+        this.kernel = new Kernel(scratch, threads, memory);
+        this.threads = Executors.newFixedThreadPool(
+                threads,
+                Thread.ofPlatform()
+                        .name("task-", 0)
+                        .stackSize(Kernel.STACK_BYTES)
+                        .factory());
+    }
+
+    /** In UTC, with every series at its start. */
+    public List<FinishedTask> run(StagePlan plan, Path input, Path out) {
+        return run(plan, input, out, "UTC", new TreeMap<>());
+    }
+
+    /** Writes {@code out/table/*.parquet}, or throws the failure of the first task that failed. */
+    public List<FinishedTask> run(
+            StagePlan plan, Path input, Path out, String timeZone, SortedMap<String, Long> series) {
+        Path home = scratch.resolve("output");
+        String warehouse = home.resolve("warehouse").toString();
+        RunSettings settings = new RunSettings("local-" + runs++, input.toString(), warehouse, timeZone, series);
+        try {
+            List<FinishedTask> finished = new ArrayList<>();
+            MemoryExchange exchange = new MemoryExchange(plan);
+            for (Stage stage : plan.stages()) {
+                finished.addAll(runStage(plan, settings, stage, exchange));
+                exchange.stageDone(stage);
+            }
+            for (StagePlan.Table table : plan.tables()) {
+                collect(table, finished, Files.createDirectories(out.resolve(table.name())));
+            }
+            return finished;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            kernel.forget(settings.runId());
+            FileUtils.deleteQuietly(home.toFile());
+        }
+    }
+
+    private List<FinishedTask> runStage(StagePlan plan, RunSettings settings, Stage stage, MemoryExchange exchange) {
+        List<CompletableFuture<FinishedTask>> tasks = IntStream.range(0, stage.tasks())
+                .mapToObj(task ->
+                        CompletableFuture.supplyAsync(() -> runTask(plan, settings, stage, task, exchange), threads))
+                .toList();
+        try {
+            CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)).join();
+            return tasks.stream().map(CompletableFuture::join).toList();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private FinishedTask runTask(StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange) {
+        long startNanos = System.nanoTime();
+        TaskReport report = kernel.run(plan, settings, stage.id(), task, stage.id() + "-" + task, exchange.ports(task));
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        return new FinishedTask(stage.id(), task, report, exchange.receivedRows(stage, task), seconds);
+    }
+
+    private static void collect(StagePlan.Table table, List<FinishedTask> finished, Path folder) throws IOException {
+        List<TaskReport.OutputFile> files = finished.stream()
+                .flatMap(task -> task.report().files().stream())
+                .filter(file -> file.table().equals(table.name()))
+                .toList();
+        if (files.isEmpty()) {
+            TableFiles.writeEmpty(table, folder.resolve("part-0.parquet"));
+        }
+        for (int i = 0; i < files.size(); i++) {
+            Files.move(Path.of(files.get(i).location()), folder.resolve("part-" + i + ".parquet"));
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.close();
+        kernel.close();
+    }
+}

@@ -1,0 +1,65 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The heap that one task may fill with rows and operator state. It owns the rows that the task holds. */
+final class MemoryBudget implements AutoCloseable {
+    private final long limitBytes;
+    private final List<HeldRows> held = new ArrayList<>();
+    private long usedBytes;
+
+    /** One user's part of the budget. */
+    final class Share {
+        private long bytes;
+
+        /** Takes what is free. Shrinking always succeeds. */
+        boolean resize(long newBytes) {
+            if (newBytes > bytes && usedBytes - bytes + newBytes > limitBytes) {
+                return false;
+            }
+            usedBytes += newBytes - bytes;
+            bytes = newBytes;
+            return true;
+        }
+
+        /** Also moves held rows to disk for room, which costs far less than an operator that has to give up. */
+        boolean demand(long newBytes) {
+            for (int i = 0; i < held.size() && !resize(newBytes); i++) {
+                held.get(i).spill();
+            }
+            return resize(newBytes);
+        }
+
+        long bytes() {
+            return bytes;
+        }
+
+        void release() {
+            resize(0);
+        }
+    }
+
+    MemoryBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    Share share() {
+        return new Share();
+    }
+
+    HeldRows hold(Slot slot) {
+        HeldRows rows = new HeldRows(share(), slot::scratch);
+        held.add(rows);
+        return rows;
+    }
+
+    @Override
+    public void close() {
+        held.forEach(HeldRows::close);
+    }
+}

@@ -1,0 +1,90 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.Edge;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskPorts;
+
+/** The blocks of a run that has one process and one attempt a task. Any thread may use it. */
+final class MemoryExchange {
+    private record Partition(int edge, int index) {}
+
+    private record Page(byte[] bytes, int rows) {}
+
+    private final StagePlan plan;
+    private final Map<Partition, SortedMap<Integer, List<Page>>> blocksByProducer = new HashMap<>();
+
+    MemoryExchange(StagePlan plan) {
+        this.plan = plan;
+    }
+
+    TaskPorts ports(int task) {
+        return new TaskPorts() {
+            @Override
+            public Iterator<byte[]> receive(int edge) {
+                return pages(edge, task).stream().map(Page::bytes).iterator();
+            }
+
+            @Override
+            public long receivedBytes(int edge) {
+                return pages(edge, task).stream()
+                        .mapToLong(page -> page.bytes().length)
+                        .sum();
+            }
+
+            @Override
+            public void send(int edge, int partition, byte[] page, int rows) {
+                add(new Partition(edge, partition), task, new Page(page, rows));
+            }
+
+            @Override
+            public boolean isCancelled() {
+                return false;
+            }
+        };
+    }
+
+    long receivedRows(Stage stage, int task) {
+        return stage.receives().stream()
+                .filter(edge -> !isBroadcast(edge))
+                .flatMap(edge -> pages(edge, task).stream())
+                .mapToLong(Page::rows)
+                .sum();
+    }
+
+    /** Drops the blocks that no later stage reads. */
+    synchronized void stageDone(Stage stage) {
+        List<Integer> needed = plan.stages().stream()
+                .skip(stage.id() + 1L)
+                .flatMap(later -> later.receives().stream())
+                .toList();
+        blocksByProducer.keySet().removeIf(partition -> !needed.contains(partition.edge()));
+    }
+
+    private synchronized void add(Partition partition, int producer, Page page) {
+        blocksByProducer
+                .computeIfAbsent(partition, _ -> new TreeMap<>())
+                .computeIfAbsent(producer, _ -> new ArrayList<>())
+                .add(page);
+    }
+
+    private synchronized List<Page> pages(int edge, int task) {
+        return blocksByProducer
+                .getOrDefault(new Partition(edge, isBroadcast(edge) ? 0 : task), new TreeMap<>())
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private boolean isBroadcast(int edge) {
+        return plan.edges().get(edge).routing() instanceof Edge.Routing.Broadcast;
+    }
+}

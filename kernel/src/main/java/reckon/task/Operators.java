@@ -1,0 +1,178 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Pages;
+import reckon.columns.RowFilter;
+import reckon.input.Scanner;
+import reckon.operators.AssignRange;
+import reckon.operators.BlockingOperator;
+import reckon.operators.Dedup;
+import reckon.operators.Numbering;
+import reckon.operators.Sample;
+import reckon.operators.Sieve;
+import reckon.operators.SieveBits;
+import reckon.operators.Window;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.plan.Stage;
+
+/** Turns a tree of operators into a stream, choosing for each between Java and {@link SqlOperators}. */
+final class Operators {
+    /** Pages from many producers can be tiny, and every operator has a cost for each batch. */
+    private static final int RECEIVED_BATCH_ROWS = 2048;
+
+    private final Task task;
+    private final Attempt attempt;
+    private final SqlOperators sql;
+    private final Joins joins;
+
+    Operators(Task task) {
+        this.task = task;
+        this.attempt = task.attempt();
+        this.sql = new SqlOperators(task, this);
+        this.joins = new Joins(task, this, sql);
+    }
+
+    /** Some of the operator's columns, in the order given. Nothing happens before the first batch is asked for. */
+    BatchStream open(Rel rel, List<Column> wanted) {
+        return Streams.lazy(() -> SqlOperators.runs(rel) ? sql.run(rel, wanted) : start(rel, wanted));
+    }
+
+    BatchStream open(Rel rel) {
+        return open(rel, rel.columns());
+    }
+
+    private BatchStream start(Rel rel, List<Column> wanted) {
+        return switch (rel) {
+            case Rel.Scan _, Rel.Filter _, Rel.Sieve _ -> filtered(rel, List.of(), wanted);
+            case Rel.Receive r -> receive(r, wanted);
+            case Rel.Read r -> read(r, wanted);
+            case Rel.Project r -> project(r, wanted);
+            case Rel.Union r -> union(r, wanted);
+            case Rel.Join r -> joins.open(r, wanted);
+            case Rel.Dedup r -> blocking(r, r.input(), new Dedup(r), wanted);
+            case Rel.Window r -> blocking(r, r.input(), new Window(r), wanted);
+            case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
+            case Rel.AssignRange r ->
+                Streams.pick(
+                        Streams.map(open(r.input()), new AssignRange(r, open(r.cuts()))::apply), r.columns(), wanted);
+            case Rel.Sample r -> Streams.pick(Streams.map(open(r.input()), new Sample(r)::apply), r.columns(), wanted);
+            case Rel.SieveBits r -> Streams.pick(summarise(r), r.columns(), wanted);
+            case Rel.Opaque r -> sql.opaque(r, wanted);
+            case Rel.Values _, Rel.Aggregate _, Rel.Limit _, Rel.Unnest _ -> sql.run(rel, wanted);
+        };
+    }
+
+    /** Collects the tests that Java can make from a chain of filters and sieves, and takes them into a scan below. */
+    private BatchStream filtered(Rel rel, List<RowFilter> above, List<Column> wanted) {
+        List<Column> layout = Layouts.union(wanted, Filters.reads(above));
+        List<RowFilter> filters = new ArrayList<>(above);
+        if (rel instanceof Rel.Scan scan) {
+            return scan(scan, above, wanted);
+        }
+        if (rel instanceof Rel.Sieve sieve) {
+            filters.addFirst(new Sieve(sieve.keys(), open(sieve.bits())));
+            return filtered(sieve.input(), filters, wanted);
+        }
+        if (!(rel instanceof Rel.Filter filter) || SqlOperators.runs(rel)) {
+            return Filters.apply(above, open(rel, layout), layout, wanted);
+        }
+        Filters terms = Filters.of(filter.predicate());
+        filters.addAll(0, terms.compiled());
+        if (terms.rest().isEmpty()) {
+            return filtered(filter.input(), filters, wanted);
+        }
+        Expr rest = Expr.and(terms.rest());
+        List<Column> tested = Layouts.union(wanted, rest.reads());
+        return Filters.evaluate(task, rest, filtered(filter.input(), filters, tested), tested, wanted);
+    }
+
+    private BatchStream scan(Rel.Scan scan, List<RowFilter> filters, List<Column> wanted) {
+        List<Column> layout = Layouts.only(scan.columns(), wanted);
+        Scanner scanner = Scanner.open(
+                attempt.rootOf(scan.source()),
+                attempt.plan().sources().get(scan.source()),
+                attempt.stage().splits().get(attempt.task()),
+                layout,
+                filters,
+                (query, types) -> task.slot().database().query(query, types));
+        task.add(scanner);
+        return Streams.pick(whileWanted(scanner), layout, wanted);
+    }
+
+    private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
+        Iterator<byte[]> pages = attempt.ports().receive(receive.edge());
+        BatchStream batches = whileWanted(() -> pages.hasNext() ? Pages.decode(pages.next()) : null);
+        return Batches.coalesce(Streams.pick(batches, receive.columns(), wanted), RECEIVED_BATCH_ROWS);
+    }
+
+    private BatchStream whileWanted(BatchStream source) {
+        return Streams.map(source, batch -> {
+            attempt.checkWanted();
+            return batch;
+        });
+    }
+
+    private BatchStream read(Rel.Read read, List<Column> wanted) {
+        List<Column> origins = corresponding(wanted, read.columns(), read.origins());
+        Stage.Step step = task.steps().named(read.step());
+        if (!task.steps().isInlined(step)) {
+            return whileWanted(task.steps().read(read.step(), origins));
+        }
+        List<Column> distinct = Layouts.union(origins, List.of());
+        return Streams.pick(task.within(step.name(), open(step.body(), distinct)), distinct, origins);
+    }
+
+    private BatchStream project(Rel.Project project, List<Column> wanted) {
+        List<Assignment> assignments = Projections.of(project, wanted);
+        return Projections.apply(task, assignments, open(project.input(), Evaluator.reads(assignments)));
+    }
+
+    private BatchStream union(Rel.Union union, List<Column> wanted) {
+        return Streams.concatenate(union.branches().stream()
+                .<Supplier<BatchStream>>map(
+                        branch -> () -> open(branch, corresponding(wanted, union.columns(), branch.columns())))
+                .toList());
+    }
+
+    private static List<Column> corresponding(List<Column> wanted, List<Column> layout, List<Column> others) {
+        return Arrays.stream(Batches.positions(wanted, layout))
+                .mapToObj(others::get)
+                .toList();
+    }
+
+    /** Runs in memory while the budget lasts, and otherwise hands all rows to DuckDB, which spills. */
+    private BatchStream blocking(Rel rel, Rel input, BlockingOperator operator, List<Column> wanted) {
+        BatchStream rows = open(input);
+        MemoryBudget.Share share = task.budget().share();
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            operator.add(batch);
+            if (!share.demand(operator.neededBytes())) {
+                BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
+                return sql.runAlone(rel, List.of(all), wanted);
+            }
+        }
+        return Streams.pick(Streams.atEnd(operator.finish(), share::release), rel.columns(), wanted);
+    }
+
+    private BatchStream number(Rel.Numbering rel) {
+        Numbering numbering = new Numbering(rel, attempt.run().series());
+        task.add(numbering);
+        return Streams.map(open(rel.input()), numbering::apply);
+    }
+
+    private BatchStream summarise(Rel.SieveBits rel) {
+        SieveBits bits = new SieveBits(rel, attempt.task(), attempt.stage().tasks());
+        Streams.forEach(open(rel.input()), bits::add);
+        return Batches.stream(List.of(bits.finish()));
+    }
+}

@@ -1,0 +1,131 @@
+package reckon.task;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.duck.Database;
+import reckon.input.Scanner;
+import reckon.sql.Databases;
+import reckon.warehouse.Staging;
+
+/**
+ * What the tasks that run one after another in a slot share: a scratch folder and a DuckDB. A confined database cannot
+ * be given other folders, so it is replaced when a task of another run arrives.
+ */
+final class Slot {
+    /** The planner has placed every predicate, and one that DuckDB moved could meet a row on which it raises. */
+    private static final String DISABLED_OPTIMIZERS = Databases.PLANNED_SQL_DISABLES
+            + ",filter_pushdown,filter_pullup,cte_filter_pusher,reorder_filter,join_filter_pushdown,projection_pullup"
+            + ",projection_placement,statistics_propagation,compressed_materialization,partial_aggregate_pushdown"
+            + ",distinct_aggregate_rewrite,aggregate_reuse";
+
+    private final Path scratch;
+    private final long duckBytes;
+    private Databases.@Nullable Settings settings;
+    // The watcher's thread reads these three, under the slot's lock.
+    private @Nullable Attempt attempt;
+    private @Nullable Database database;
+    private @Nullable Database opaqueDatabase;
+
+    private @Nullable Staging staging;
+    private boolean databaseChecked;
+
+    Slot(Path scratch, long duckBytes) {
+        this.scratch = scratch;
+        this.duckBytes = duckBytes;
+    }
+
+    synchronized void begin(Attempt next) {
+        attempt = next;
+    }
+
+    synchronized void end() {
+        attempt = null;
+        staging = null;
+        databaseChecked = false;
+        if (database != null) {
+            database.closeQueries();
+        }
+    }
+
+    /** Repeated while the attempt runs, since an interrupt does not reach a query that starts after it. */
+    synchronized void interruptIfCancelled() {
+        if (attempt != null && attempt.ports().isCancelled()) {
+            if (database != null) {
+                database.interrupt();
+            }
+            if (opaqueDatabase != null) {
+                opaqueDatabase.interrupt();
+            }
+        }
+    }
+
+    Path scratch() {
+        try {
+            return Files.createDirectories(scratch);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    synchronized Staging staging() {
+        if (staging == null) {
+            staging = Staging.open(Objects.requireNonNull(attempt).run(), scratch());
+        }
+        return staging;
+    }
+
+    /** For SQL written from the plan. A task that needs none never opens it. */
+    synchronized Database database() {
+        if (database == null || !databaseChecked) {
+            Databases.Settings wanted = settings(Objects.requireNonNull(attempt));
+            if (database == null || !wanted.equals(settings)) {
+                closeDatabases();
+                database = Database.open(wanted);
+                settings = wanted;
+            }
+            databaseChecked = true;
+        }
+        return database;
+    }
+
+    /** For a user's own query, which relies on the whole optimiser and reads no file. */
+    synchronized Database openOpaqueDatabase() {
+        String timeZone = Objects.requireNonNull(attempt).run().timeZone();
+        opaqueDatabase = Database.open(
+                new Databases.Settings(1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), ""));
+        return opaqueDatabase;
+    }
+
+    synchronized void closeOpaqueDatabase() {
+        if (opaqueDatabase != null) {
+            opaqueDatabase.close();
+            opaqueDatabase = null;
+        }
+    }
+
+    /** Also called after a failure, since some errors leave a database unusable. */
+    synchronized void closeDatabases() {
+        closeOpaqueDatabase();
+        if (database != null) {
+            database.close();
+            database = null;
+        }
+    }
+
+    private Databases.Settings settings(Attempt current) {
+        List<Path> folders = new ArrayList<>(List.of(staging().folder()));
+        IntStream.range(0, current.plan().sources().size())
+                .mapToObj(current::rootOf)
+                .distinct()
+                .forEach(root -> folders.addAll(Scanner.readableFolders(root)));
+        return new Databases.Settings(
+                1, duckBytes, scratch().resolve("duckdb"), current.run().timeZone(), folders, DISABLED_OPTIMIZERS);
+    }
+}

@@ -1,0 +1,96 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import reckon.columns.BatchStream;
+import reckon.operators.Window;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+
+/** The operators that DuckDB runs, gathered into as few queries as they can be. */
+final class SqlOperators {
+    private final Task task;
+    private final Operators operators;
+
+    SqlOperators(Task task, Operators operators) {
+        this.task = task;
+        this.operators = operators;
+    }
+
+    /** Whether the operator is the root of a query. Filters and projections stay on the side of their input. */
+    static boolean runs(Rel rel) {
+        return switch (rel) {
+            case Rel.Values _, Rel.Aggregate _, Rel.Limit _, Rel.Unnest _ -> true;
+            case Rel.Filter r -> runs(r.input());
+            case Rel.Project r -> runs(r.input());
+            case Rel.Join r -> !Joins.supports(r);
+            case Rel.Window r -> !Window.supports(r);
+            case Rel.Scan _, Rel.Receive _, Rel.Read _, Rel.Union _, Rel.Dedup _, Rel.Numbering _ -> false;
+            case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _, Rel.Opaque _ -> false;
+        };
+    }
+
+    /** Below a query, a projection that computes is part of it too: its values need not come out and go in again. */
+    private static boolean belongsToQuery(Rel rel) {
+        return runs(rel)
+                || (rel instanceof Rel.Project project
+                        && project.assignments().stream().anyMatch(Projections::needsDatabase));
+    }
+
+    BatchStream run(Rel root, List<Column> wanted) {
+        Fragment fragment = new Fragment(task.attempt().task());
+        return fragment.run(
+                task.slot().database(),
+                root,
+                wanted,
+                rel -> belongsToQuery(rel)
+                        ? Optional.empty()
+                        : Optional.of(fragment.add(rel.columns(), operators.open(rel))));
+    }
+
+    /** Runs one operator on streams that have the columns of its inputs. */
+    BatchStream runAlone(Rel rel, List<BatchStream> inputs, List<Column> wanted) {
+        Fragment fragment = new Fragment(task.attempt().task());
+        List<String> selects = new ArrayList<>();
+        for (Rel input : rel.inputs()) {
+            selects.add(fragment.add(input.columns(), inputs.get(selects.size())));
+        }
+        return fragment.run(task.slot().database(), overPlaceholders(rel), wanted, inTurn(selects));
+    }
+
+    /**
+     * A user's query may read a table twice, and its result may depend on the order of the rows, so each table is held
+     * sorted. The result is held too, so that two databases never need their memory at once.
+     */
+    BatchStream opaque(Rel.Opaque opaque, List<Column> wanted) {
+        Fragment fragment = new Fragment(task.attempt().task());
+        List<HeldRows> tables = new ArrayList<>();
+        List<String> selects = new ArrayList<>();
+        for (Rel table : opaque.tables()) {
+            Rel sorted = new Rel.Limit(table, List.of(), table.columns(), Long.MAX_VALUE, 0);
+            HeldRows rows = task.hold().addAll(operators.open(sorted));
+            tables.add(rows);
+            selects.add(fragment.addRepeatable(table.columns(), rows::read));
+        }
+        try {
+            BatchStream result =
+                    fragment.run(task.slot().openOpaqueDatabase(), overPlaceholders(opaque), wanted, inTurn(selects));
+            return task.hold().addAll(result).take();
+        } finally {
+            task.slot().closeOpaqueDatabase();
+            tables.forEach(HeldRows::close);
+        }
+    }
+
+    private static Rel overPlaceholders(Rel rel) {
+        return rel.mapInputs(input -> new Rel.Values(input.columns(), List.of()));
+    }
+
+    private static Function<Rel, Optional<String>> inTurn(List<String> selects) {
+        Iterator<String> next = selects.iterator();
+        return rel -> rel instanceof Rel.Values ? Optional.of(next.next()) : Optional.empty();
+    }
+}

@@ -1,0 +1,125 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Router;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Stage;
+import reckon.plan.Stage.Sink;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
+import reckon.warehouse.Staging;
+
+/** Runs a task's steps in order. Each is computed once, and its rows go to all of its sinks as they come. */
+final class StepRunner {
+    private final Task task;
+    private final Operators operators;
+    private final List<TaskReport.Sent> sent = new ArrayList<>();
+    private final List<TaskReport.OutputFile> files = new ArrayList<>();
+
+    private StepRunner(Task task) {
+        this.task = task;
+        this.operators = new Operators(task);
+    }
+
+    static TaskReport run(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
+        Task task = new Task(attempt, slot, budget, broadcasts);
+        try (task) {
+            return new StepRunner(task).runSteps();
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+            if (!attempt.ports().isCancelled()) {
+                slot.closeDatabases();
+            }
+            // Whatever a cancelled attempt met, such as blocks that were dropped under it, must not fail the run.
+            attempt.checkWanted();
+            throw Failures.explain(e, task.failedStep());
+        }
+    }
+
+    private TaskReport runSteps() {
+        for (Stage.Step step : task.attempt().stage().steps()) {
+            if (!task.steps().isInlined(step)) {
+                try {
+                    run(step);
+                } catch (RuntimeException | Error e) {
+                    task.blame(step.name());
+                    throw e;
+                }
+            }
+        }
+        return task.report(sent, files);
+    }
+
+    private void run(Stage.Step step) {
+        List<Edge> edges = new ArrayList<>();
+        List<String> tables = new ArrayList<>();
+        List<Column> needed = task.steps().columnsRead(step);
+        for (Sink sink : step.sinks()) {
+            switch (sink) {
+                case Sink.Send send -> edges.add(task.attempt().plan().edges().get(send.edge()));
+                case Sink.Write write -> tables.add(write.table());
+                case Sink.Discard _ -> {}
+            }
+        }
+        needed = edges.stream().map(Edge::columns).reduce(needed, Layouts::union);
+        List<Column> layout = edges.size() < step.sinks().size() ? step.body().columns() : needed;
+
+        BatchStream rows = task.within(step.name(), operators.open(step.body(), layout));
+        if (task.steps().isRead(step)) {
+            HeldRows held = task.hold();
+            task.steps().hold(step, held);
+            rows = alsoTo(held::add, task.steps().columnsRead(step), rows, layout);
+        }
+        for (Edge edge : edges) {
+            rows = alsoTo(edge, task.budget().limitBytes() / 4 / edges.size(), rows, layout);
+        }
+        writeAll(tables, rows);
+    }
+
+    private BatchStream alsoTo(Edge edge, long bufferBytes, BatchStream rows, List<Column> layout) {
+        Router router = new Router(edge, task.attempt().task(), task.attempt().ports(), bufferBytes);
+        return Streams.atEnd(alsoTo(router::add, edge.columns(), rows, layout), () -> sent.add(router.finish()));
+    }
+
+    private static BatchStream alsoTo(Consumer<Batch> sink, List<Column> taken, BatchStream rows, List<Column> layout) {
+        int[] positions = Batches.positions(taken, layout);
+        return Streams.map(rows, batch -> {
+            sink.accept(Batches.pick(batch, positions));
+            return batch;
+        });
+    }
+
+    /** A writer pulls its rows, so only one can have them as they come. */
+    private void writeAll(List<String> tables, BatchStream rows) {
+        if (tables.isEmpty()) {
+            Streams.drain(rows);
+        } else if (tables.size() == 1) {
+            write(tables.getFirst(), rows);
+        } else {
+            try (HeldRows held = task.hold().addAll(rows)) {
+                tables.forEach(table -> write(table, held.read()));
+            }
+        }
+    }
+
+    private void write(String name, BatchStream rows) {
+        Batch first = rows.next();
+        if (first == null) {
+            return;
+        }
+        StagePlan.Table table = task.attempt().plan().tables().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+        try (Staging.File file =
+                task.slot().staging().create(name, task.attempt().name())) {
+            BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
+            files.add(file.finish(TableFiles.write(task, table, all, file.path())));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package reckon.task;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Vector;
+import reckon.duck.Database;
+import reckon.duck.Input;
+import reckon.output.ParquetWriter;
+import reckon.plan.Column;
+import reckon.plan.StagePlan;
+import reckon.plan.Type;
+import reckon.sql.Databases;
+import reckon.sql.Sql;
+
+/** Writes the Parquet files of output tables. They are closed, but not synced. */
+public final class TableFiles {
+    private TableFiles() {}
+
+    /** The file that stands for a table without rows: it has only the schema. */
+    public static void writeEmpty(StagePlan.Table table, Path file) {
+        Path folder = file.toAbsolutePath().resolveSibling("");
+        try (Database database = Database.open(Databases.Settings.reading(List.of(folder)))) {
+            copy(database, table, () -> null, file);
+        }
+    }
+
+    /** Returns the number of rows. */
+    static long write(Task task, StagePlan.Table table, BatchStream rows, Path file) {
+        if (!ParquetWriter.supports(table.columns())) {
+            return copy(task.slot().database(), table, rows, file);
+        }
+        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+            ParquetWriter writer =
+                    new ParquetWriter(table.columns(), out, task.budget().limitBytes() / 8);
+            for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+                writer.add(batch);
+            }
+            return writer.finish();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static long copy(Database database, StagePlan.Table table, BatchStream rows, Path file) {
+        List<Column> columns = table.columns();
+        List<String> names =
+                IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
+        String select = IntStream.range(0, columns.size())
+                .mapToObj(i ->
+                        names.get(i) + " AS " + Sql.identifier(columns.get(i).name()))
+                .collect(Collectors.joining(", "));
+        String sql = "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO "
+                + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false)";
+        List<Type> count = List.of(Type.BIGINT);
+        BatchStream result = database.prepare(sql, count, List.of(Input.once(names, Streams.types(columns), rows)));
+        return ((Vector.Longs) Batches.collect(result, count).vector(0)).values()[0];
+    }
+}

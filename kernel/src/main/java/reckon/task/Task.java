@@ -1,0 +1,104 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.BatchStream;
+import reckon.input.Scanner;
+import reckon.operators.Numbering;
+import reckon.plan.TaskReport;
+
+/** The state of a running attempt, which all of its operators share. Closing it frees what they still hold. */
+final class Task implements AutoCloseable {
+    private final Attempt attempt;
+    private final Slot slot;
+    private final MemoryBudget budget;
+    private final BroadcastCache broadcasts;
+    private final Steps steps;
+    private final List<Scanner> scanners = new ArrayList<>();
+    private final List<Numbering> numberings = new ArrayList<>();
+    private @Nullable String failedStep;
+
+    Task(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
+        this.attempt = attempt;
+        this.slot = slot;
+        this.budget = budget;
+        this.broadcasts = broadcasts;
+        this.steps = new Steps(attempt.stage());
+        slot.begin(attempt);
+    }
+
+    Attempt attempt() {
+        return attempt;
+    }
+
+    Slot slot() {
+        return slot;
+    }
+
+    MemoryBudget budget() {
+        return budget;
+    }
+
+    BroadcastCache broadcasts() {
+        return broadcasts;
+    }
+
+    Steps steps() {
+        return steps;
+    }
+
+    HeldRows hold() {
+        return budget.hold(slot);
+    }
+
+    void add(Scanner scanner) {
+        scanners.add(scanner);
+    }
+
+    void add(Numbering numbering) {
+        numberings.add(numbering);
+    }
+
+    /** The rows of a step, which stop when the attempt is cancelled, and whose failure is put down to that step. */
+    BatchStream within(String step, BatchStream rows) {
+        return () -> {
+            try {
+                attempt.checkWanted();
+                return rows.next();
+            } catch (RuntimeException | Error e) {
+                blame(step);
+                throw e;
+            }
+        };
+    }
+
+    /** A failure passes through the steps that read the failed one, so the first to be blamed is the cause. */
+    void blame(String step) {
+        failedStep = Objects.requireNonNullElse(failedStep, step);
+    }
+
+    String failedStep() {
+        return Objects.requireNonNullElse(failedStep, attempt.stage().name());
+    }
+
+    TaskReport report(List<TaskReport.Sent> sent, List<TaskReport.OutputFile> files) {
+        return new TaskReport(
+                scanners.stream().mapToLong(Scanner::inputRows).sum(),
+                List.copyOf(sent),
+                List.copyOf(files),
+                numberings.stream()
+                        .flatMap(numbering -> numbering.drawn().stream())
+                        .toList());
+    }
+
+    @Override
+    public void close() {
+        try (budget) {
+            scanners.forEach(Scanner::close);
+        } finally {
+            slot.end();
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package reckon.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.Type.BIGINT;
+import static reckon.plan.Type.BOOLEAN;
+import static reckon.plan.Type.DOUBLE;
+import static reckon.plan.Type.VARCHAR;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reckon.plan.AggregateCall;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Rel;
+import reckon.plan.Rel.JoinKey;
+import reckon.plan.Rel.JoinKind;
+import reckon.plan.SortKey;
+import reckon.plan.StagePlan;
+import reckon.plan.Type;
+import reckon.plan.WindowCall;
+
+/** Each tree runs with ample memory and with none, and must give the rows that DuckDB alone gives. */
+class OperatorsTest {
+    private static final MemorySplit AMPLE = new MemorySplit(0, 0, 64 << 20, 64 << 20, 128 << 20);
+    private static final MemorySplit NONE = new MemorySplit(0, 0, 1, 1, 128 << 20);
+
+    private final Plans plans = new Plans();
+    private int checks;
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @EnumSource(value = JoinKind.class, names = "SINGLE", mode = EnumSource.Mode.EXCLUDE)
+    void joinsWithNullsAndRepeatedUniqueOrNoKeys(JoinKind kind) {
+        for (int rightRows : List.of(0, 40, 300)) {
+            Rel left = keyed(2500, 70);
+            Rel right = keyed(rightRows, 50);
+            Column mark = kind == JoinKind.MARK ? plans.column(BOOLEAN) : null;
+            List<JoinKey> keys = IntStream.of(0, 1)
+                    .mapToObj(i -> new JoinKey(at(left, i), at(right, i), i == 1 || mark != null))
+                    .toList();
+            check(new Rel.Join(kind, left, right, keys, Expr.Literal.TRUE, mark));
+        }
+    }
+
+    @Test
+    void joinsWithAConditionOrWithoutKeys() {
+        Rel left = keyed(100, 70);
+        Rel right = keyed(300, 50);
+        Expr less = new Expr.Compare(
+                Comparison.LESS, at(left, 2).ref(), at(right, 2).ref());
+        List<JoinKey> keys = List.of(new JoinKey(at(left, 0), at(right, 0), false));
+        check(new Rel.Join(JoinKind.INNER, left, right, keys, less, null));
+        check(new Rel.Join(JoinKind.LEFT, left, right, keys, less, null));
+        check(new Rel.Join(JoinKind.INNER, left, right, List.of(), Expr.Literal.TRUE, null));
+    }
+
+    @Test
+    void zerosAndNansOfEitherSignMatch() {
+        Rel left = plans.generate(4, "['0.0', '-0.0', 'nan', '1'][i + 1]", DOUBLE);
+        Rel right = plans.generate(2, "['-0.0', '-nan'][i + 1]", DOUBLE);
+        List<JoinKey> keys = List.of(new JoinKey(at(left, 0), at(right, 0), false));
+        assertThat(check(new Rel.Join(JoinKind.ANTI, left, right, keys, Expr.Literal.TRUE, null)))
+                .containsExactly("1.0");
+    }
+
+    @Test
+    void dedupsAndWindows() {
+        Rel rows = keyed(9000, 700);
+        List<Column> keys = List.of(at(rows, 0));
+        List<SortKey> order = List.of(new SortKey(at(rows, 1), true, true));
+        List<Column> ties = List.of(at(rows, 2));
+        check(new Rel.Dedup(rows, keys, order, ties));
+        check(new Rel.Window(rows, keys, order, ties, List.of(WindowCall.of(plans.column(BIGINT), "row_number"))));
+        check(new Rel.Window(
+                rows,
+                keys,
+                order,
+                ties,
+                List.of(WindowCall.of(plans.column(BIGINT), "max", at(rows, 2).ref()))));
+    }
+
+    @Test
+    void computedValuesStayWithTheirRows() {
+        Rel rows = keyed(100_000, 700);
+        Expr sum = Expr.call("+", BIGINT, at(rows, 0).ref(), at(rows, 2).ref());
+        Rel summed = plans.extend(plans.extend(rows, sum), new Expr.Literal(VARCHAR, "it's"));
+        Expr third = new Expr.In(
+                Expr.call("%", BIGINT, at(summed, 3).ref(), Expr.bigint(30)),
+                IntStream.range(0, 10).mapToObj(Expr::bigint).toList());
+        check(plans.extend(new Rel.Filter(summed, third), Expr.call("pi", DOUBLE)));
+    }
+
+    @Test
+    void aTermGuardsTheNextFromRowsOnWhichItRaises() {
+        Rel rows = plans.generate(5000, "CASE WHEN i % 3 = 0 THEN 'x' ELSE i::VARCHAR END", VARCHAR);
+        Expr digits = Expr.call("regexp_full_match", BOOLEAN, at(rows, 0).ref(), new Expr.Literal(VARCHAR, "[0-9]+"));
+        Expr small = new Expr.Compare(Comparison.LESS, new Expr.Cast(at(rows, 0).ref(), BIGINT, false), Expr.bigint(5));
+        assertThat(run(new Rel.Filter(rows, Expr.and(List.of(digits, small))))).containsExactly("1", "2", "4");
+    }
+
+    @Test
+    void aFilterAboveAJoinInSqlDoesNotMeetTheRowsThatTheJoinDropped() {
+        Rel left = plans.generate(2, "i, ['7', 'x'][i + 1]", BIGINT, VARCHAR);
+        Rel right = plans.generate(1, "i + 1", BIGINT);
+        Expr less = new Expr.Compare(
+                Comparison.LESS, at(left, 0).ref(), at(right, 0).ref());
+        Expr seven =
+                new Expr.Compare(Comparison.EQUAL, new Expr.Cast(at(left, 1).ref(), BIGINT, false), Expr.bigint(7));
+        assertThat(run(new Rel.Filter(new Rel.Join(JoinKind.INNER, left, right, List.of(), less, null), seven)))
+                .containsExactly("0|7|1");
+    }
+
+    @Test
+    void aggregatesUnionsLimitsAndUnnests() {
+        Rel first = keyed(3000, 70);
+        Rel second = keyed(10, 7);
+        Rel union = new Rel.Union(List.of(first, second), keyed(0, 1).columns());
+        AggregateCall count = AggregateCall.of(plans.column(BIGINT), "count_star");
+        check(new Rel.Aggregate(union, List.of(), List.of(count)));
+        Rel counts = new Rel.Aggregate(union, List.of(at(union, 1)), List.of(count));
+        Rel top = new Rel.Limit(counts, List.of(SortKey.ascending(count.result())), List.of(at(union, 1)), 3, 1);
+        Expr list = Expr.call("range", Type.listOf(BIGINT), count.result().ref());
+        check(new Rel.Unnest(top, List.of(new Assignment(plans.column(BIGINT), list))));
+    }
+
+    @Test
+    void anOpaqueQueryReadsItsTableSortedAndTwice() {
+        Rel table = plans.generate(4, "(i * 3 + 2) % 4", BIGINT);
+        String name = "\"" + at(table, 0).name() + "\"";
+        String sql = "SELECT string_agg(" + name + ", '') || (SELECT max(" + name + ") FROM t) FROM t";
+        assertThat(run(new Rel.Opaque(sql, List.of("t"), List.of(table), List.of(plans.column(VARCHAR)), false, "")))
+                .containsExactly("01233");
+    }
+
+    private Rel keyed(int rows, int keys) {
+        return plans.generate(
+                rows, "nullif(i % " + keys + ", 3), nullif(repeat('key', i % 5 * 2), ''), i", BIGINT, VARCHAR, BIGINT);
+    }
+
+    private static Column at(Rel rel, int position) {
+        return rel.columns().get(position);
+    }
+
+    private List<String> check(Rel rel) {
+        List<String> rows = run(rel);
+        assertThat(rows).isEqualTo(Plans.expected(rel));
+        return rows;
+    }
+
+    private List<String> run(Rel rel) {
+        Plans single = new Plans();
+        StagePlan plan = single.stage(1, single.write("result", rel));
+        List<String> rows = run(plan, AMPLE);
+        assertThat(run(plan, NONE)).isEqualTo(rows);
+        return rows;
+    }
+
+    private List<String> run(StagePlan plan, MemorySplit memory) {
+        Path out = folder.resolve("out-" + checks++);
+        try (LocalExecution execution = new LocalExecution(folder.resolve("scratch"), 1, memory)) {
+            execution.run(plan, folder, out);
+        }
+        return Plans.written(out, "result");
+    }
+}
