@@ -71,7 +71,9 @@ public final class GatedRpcType implements RpcType {
                 throw new IOException("this member has not joined yet");
             }
             try {
-                return plain.requestVote(request);
+                // The library discounts a vote that shows an empty log, and then no recovery could elect a leader.
+                // A voter has passed its gate, which is the stronger check.
+                return plain.requestVote(request).toBuilder().clearLastEntry().build();
             } catch (StatusRuntimeException e) {
                 if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
                     // gRPC would back off for up to two minutes from a peer that has been down for long.

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
@@ -71,15 +71,15 @@ final class FolderWarehouse implements Warehouse {
     }
 
     private void fill(Path draft, Path staged, Publication publication) throws IOException {
-        SortedMap<String, Integer> filesByTable = new TreeMap<>();
+        SortedSet<String> tables = new TreeSet<>();
+        List<String> names = Names.ofParts(publication.files());
         List<OutputFile> linked = new ArrayList<>();
         for (OutputFile file : publication.files()) {
             String table = Names.encode(file.table());
-            int number = filesByTable.merge(table, 1, Integer::sum) - 1;
-            if (number == 0) {
+            if (tables.add(table)) {
                 disk.createFolder(draft.resolve(table));
             }
-            String name = "%s/part-%05d.parquet".formatted(table, number);
+            String name = names.get(linked.size());
             // By name alone, so that a warehouse can be moved with its staging between commit and publication.
             Path source = staged.resolve(Path.of(file.location()).getFileName());
             if (Files.size(source) != file.bytes()) {
@@ -91,7 +91,7 @@ final class FolderWarehouse implements Warehouse {
         Path manifest = draft.resolve(Manifest.FILE_NAME);
         disk.write(manifest, new Manifest(publication.receipt(), linked).bytes());
         disk.sync(manifest);
-        for (String table : filesByTable.keySet()) {
+        for (String table : tables) {
             disk.sync(draft.resolve(table));
         }
         disk.sync(draft);

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import reckon.plan.Json;
@@ -27,7 +28,7 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
         return Json.TEXT.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
     }
 
-    static Manifest read(InputStream in, String location, boolean withFiles) {
+    static Manifest read(InputStream in, String location, boolean withFiles) throws IOException {
         try (JsonParser parser = Json.TEXT.createParser(in)) {
             parser.nextToken();
             int format = field(parser, "format", Integer.class, location);
@@ -40,8 +41,7 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
             return new Manifest(
                     receipt, withFiles ? List.of(field(parser, "files", OutputFile[].class, location)) : List.of());
         } catch (JacksonException e) {
-            throw new ReckonException(
-                    ReckonException.Kind.TRANSIENT, "Cannot read " + location + ": " + e.getOriginalMessage(), e);
+            throw new IOException(location + " cannot be parsed: " + e.getOriginalMessage(), e);
         }
     }
 

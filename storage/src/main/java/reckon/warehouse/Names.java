@@ -4,9 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
 
 /** Users' text as one part of a path. Different texts give different names. */
 final class Names {
@@ -43,6 +49,17 @@ final class Names {
     /** The random part keeps an attempt apart from its namesake under another leader. */
     static String newFile(String attempt) {
         return encode(attempt) + "-" + unique() + ".parquet";
+    }
+
+    /** Each file's path within its run's folder. */
+    static List<String> ofParts(List<OutputFile> files) {
+        Map<String, Integer> countsByTable = new HashMap<>();
+        List<String> paths = new ArrayList<>();
+        for (OutputFile file : files) {
+            int number = countsByTable.merge(file.table(), 1, Integer::sum) - 1;
+            paths.add(String.format(Locale.ROOT, "%s/part-%05d.parquet", encode(file.table()), number));
+        }
+        return paths;
     }
 
     static String unique() {

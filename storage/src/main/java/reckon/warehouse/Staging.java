@@ -3,6 +3,8 @@ package reckon.warehouse;
 import java.nio.file.Path;
 import reckon.plan.RunSettings;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
 
 /** Where one run's attempts put their output files, outside the warehouse. Any thread may call; calls block on I/O. */
 public interface Staging {
@@ -20,7 +22,9 @@ public interface Staging {
 
     /** @param scratch a local folder, for files on their way to an object store */
     static Staging open(RunSettings settings, Path scratch) {
-        return new FolderStaging(new FolderLayout(Path.of(settings.warehouse())), settings.runId());
+        return S3Address.matches(settings.warehouse())
+                ? new S3Staging(S3Store.shared(), S3Layout.of(settings.warehouse()), settings.runId(), scratch)
+                : new FolderStaging(new FolderLayout(Path.of(settings.warehouse())), settings.runId());
     }
 
     /** The folder under which every {@link File#path} lies, for confining a database to it. */

@@ -3,11 +3,15 @@ package reckon.warehouse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
 
 /**
  * The published runs. Any thread of any process may call; every call blocks on I/O, reports failure by a
@@ -24,7 +28,12 @@ public interface Warehouse {
 
     /** @param address a folder or an {@code s3://} address */
     static Warehouse open(String address) {
-        return new FolderWarehouse(Path.of(address));
+        return S3Address.matches(address) ? open(address, S3Store.shared()) : new FolderWarehouse(Path.of(address));
+    }
+
+    /** @param address an {@code s3://} address */
+    static Warehouse open(String address, S3Store store) {
+        return new S3Warehouse(store, S3Layout.of(address));
     }
 
     /** Refuses a key under which nothing could be published. To be called before admission. */
@@ -42,6 +51,19 @@ public interface Warehouse {
 
     /** Of every visible run. */
     List<Receipt> receipts();
+
+    /** Every visible file, by the path that it has in a folder: {@code run/table/part-00000.parquet}. */
+    default SortedMap<String, OutputFile> files() {
+        SortedMap<String, OutputFile> all = new TreeMap<>();
+        for (Receipt receipt : receipts()) {
+            List<OutputFile> files = find(receipt.key()).map(Published::files).orElse(List.of());
+            List<String> names = Names.ofParts(files);
+            for (int i = 0; i < files.size(); i++) {
+                all.put(Names.encode(receipt.key()) + "/" + names.get(i), files.get(i));
+            }
+        }
+        return all;
+    }
 
     /** Deletes the staged files that no run will ever publish, and never those of an open run. */
     void collect(Function<String, RunFate> fateOfRunId);

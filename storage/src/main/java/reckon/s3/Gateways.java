@@ -1,0 +1,146 @@
+package reckon.s3;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * Spreads requests over a store's gateways, and repeats those that fail. The SDK's own retries would stay with one
+ * gateway, and do not cover an answer that breaks off while it is being read.
+ */
+final class Gateways {
+    private static final int MAX_ATTEMPTS = 12;
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(25);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
+    private static final Duration MAX_CONNECT_TIME = Duration.ofSeconds(2);
+    private static final Duration SHUN_TIME = Duration.ofSeconds(30);
+
+    private final S3Settings settings;
+    private final List<Gateway> all;
+
+    Gateways(S3Settings settings) {
+        this.settings = settings;
+        this.all = settings.gateways().isEmpty()
+                ? List.of(new Gateway(null))
+                : settings.gateways().stream().map(Gateway::new).toList();
+    }
+
+    <T> T call(String what, S3Store.Request<T> request) {
+        for (int attempt = 1; ; attempt++) {
+            Gateway gateway = pick();
+            try {
+                return request.send(gateway.client());
+            } catch (S3Exception e) {
+                if (!isPassing(e) || attempt == MAX_ATTEMPTS) {
+                    throw failure(isPassing(e) ? Kind.TRANSIENT : Kind.DATA, what, e);
+                }
+            } catch (SdkException | IOException | UncheckedIOException e) {
+                gateway.shunnedUntilNanos = System.nanoTime() + SHUN_TIME.toNanos();
+                if (attempt == MAX_ATTEMPTS) {
+                    throw failure(Kind.TRANSIENT, what, e);
+                }
+            }
+            backOff(attempt, what);
+        }
+    }
+
+    /** At random, since every process picks on its own. */
+    private Gateway pick() {
+        long now = System.nanoTime();
+        List<Gateway> sound =
+                all.stream().filter(one -> one.shunnedUntilNanos - now <= 0).toList();
+        List<Gateway> choice = sound.isEmpty() ? all : sound;
+        return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
+    }
+
+    /** 409 is a race of two conditional writes. The named errors are uploads that were cut off or damaged. */
+    private static boolean isPassing(S3Exception e) {
+        String code = e.awsErrorDetails() == null
+                ? ""
+                : String.valueOf(e.awsErrorDetails().errorCode());
+        return e.statusCode() >= 500
+                || List.of(408, 409, 429).contains(e.statusCode())
+                || List.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
+                        .contains(code);
+    }
+
+    private static void backOff(int attempt, String what) {
+        long ceilingMillis = Math.min(MAX_BACKOFF.toMillis(), FIRST_BACKOFF.toMillis() << attempt);
+        try {
+            Thread.sleep(ThreadLocalRandom.current().nextLong(ceilingMillis / 2, ceilingMillis));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failure(Kind.TRANSIENT, what, e);
+        }
+    }
+
+    private static ReckonException failure(Kind kind, String what, Exception cause) {
+        return new ReckonException(kind, "Cannot " + what + ": " + cause.getMessage(), cause);
+    }
+
+    private AwsCredentialsProvider credentials() {
+        if (settings.accessKey().isEmpty()) {
+            return AnonymousCredentialsProvider.create();
+        }
+        return StaticCredentialsProvider.create(
+                settings.sessionToken().isEmpty()
+                        ? AwsBasicCredentials.create(settings.accessKey(), settings.secretKey())
+                        : AwsSessionCredentials.create(
+                                settings.accessKey(), settings.secretKey(), settings.sessionToken()));
+    }
+
+    private final class Gateway {
+        private final @Nullable URI endpoint;
+        private volatile long shunnedUntilNanos = System.nanoTime();
+        private @Nullable S3Client client;
+
+        Gateway(@Nullable URI endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        synchronized S3Client client() {
+            if (client == null) {
+                S3ClientBuilder builder = S3Client.builder()
+                        .region(Region.of(settings.region()))
+                        .credentialsProvider(credentials())
+                        // Stated, because the mode "auto" would ask the instance metadata.
+                        .defaultsMode(DefaultsMode.STANDARD)
+                        .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()))
+                        // Not every store knows the newer checksums. TLS or the signature's SHA-256 covers an upload.
+                        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                        .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+                        .httpClientBuilder(UrlConnectionHttpClient.builder()
+                                .connectionTimeout(MAX_CONNECT_TIME)
+                                .socketTimeout(settings.timeout()));
+                client = endpoint == null
+                        ? builder.build()
+                        : builder.endpointOverride(endpoint)
+                                .forcePathStyle(true)
+                                .build();
+            }
+            return client;
+        }
+    }
+}

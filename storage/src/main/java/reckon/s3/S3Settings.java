@@ -1,0 +1,67 @@
+package reckon.s3;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import reckon.plan.ReckonException;
+
+/**
+ * Where the store is and who we are. Nothing is ever asked of a cloud's instance metadata.
+ *
+ * @param gateways of one store, each of which sees the others' writes at once; empty for AWS itself
+ * @param accessKey empty for anonymous requests
+ * @param sessionToken empty unless the keys are temporary
+ * @param timeout how long a gateway may stay silent before another is tried
+ */
+public record S3Settings(
+        List<URI> gateways, String region, String accessKey, String secretKey, String sessionToken, Duration timeout) {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    /** From the usual AWS variables. The endpoint may be a list, separated by commas. */
+    public static S3Settings from(Map<String, String> environment) {
+        String region = first(environment, "AWS_REGION", "AWS_DEFAULT_REGION");
+        String accessKey = first(environment, "AWS_ACCESS_KEY_ID");
+        String secretKey = first(environment, "AWS_SECRET_ACCESS_KEY");
+        if (accessKey.isEmpty() != secretKey.isEmpty()) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "Set both AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or neither");
+        }
+        return new S3Settings(
+                Stream.of(first(environment, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
+                                .split(","))
+                        .map(String::strip)
+                        .filter(endpoint -> !endpoint.isEmpty())
+                        .map(S3Settings::gateway)
+                        .toList(),
+                region.isEmpty() ? "us-east-1" : region,
+                accessKey,
+                secretKey,
+                first(environment, "AWS_SESSION_TOKEN"),
+                DEFAULT_TIMEOUT);
+    }
+
+    private static URI gateway(String endpoint) {
+        if (!endpoint.matches("https?://[\\w.:/\\[\\]-]+")) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "The S3 endpoint '" + endpoint + "' is not of the form http://host:port or https://host");
+        }
+        return URI.create(endpoint);
+    }
+
+    private static String first(Map<String, String> environment, String... names) {
+        return Stream.of(names)
+                .map(name -> environment.getOrDefault(name, ""))
+                .filter(value -> !value.isBlank())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Without the secrets. */
+    @Override
+    public String toString() {
+        return "S3 at " + gateways + " in " + region;
+    }
+}

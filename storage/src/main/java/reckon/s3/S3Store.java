@@ -1,0 +1,178 @@
+package reckon.s3;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * An object store. Any thread may call. Calls block, survive throttling, time-outs and lost gateways, and fail by a
+ * {@link ReckonException}: transient if they gave up, and of the kind DATA if the store refused.
+ */
+public final class S3Store {
+    private static final int NOT_FOUND = 404;
+    private static final int PRECONDITION_FAILED = 412;
+
+    /** It may be sent more than once, and must read all that it needs of the answer before it returns. */
+    public interface Request<T> {
+        T send(S3Client client) throws IOException;
+    }
+
+    public interface Parser<T> {
+        T parse(InputStream in) throws IOException;
+    }
+
+    /** @param version the object's ETag */
+    public record Listed(S3Address address, long bytes, String version) {}
+
+    private static @Nullable S3Store shared;
+
+    private final Gateways gateways;
+    private final Uploads uploads;
+
+    public S3Store(S3Settings settings) {
+        this.gateways = new Gateways(settings);
+        this.uploads = new Uploads(gateways, settings.timeout(), Uploads.PART_BYTES);
+    }
+
+    /** The store that this process's environment names. */
+    public static synchronized S3Store shared() {
+        if (shared == null) {
+            shared = new S3Store(S3Settings.from(System.getenv()));
+        }
+        return shared;
+    }
+
+    /** @param what completes the sentence "Cannot ..." */
+    public <T> T call(String what, Request<T> request) {
+        return gateways.call(what, request);
+    }
+
+    /** Every object whose key starts with the prefix. */
+    public List<Listed> list(String bucket, String prefix) {
+        return pages(
+                ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).build(),
+                page -> page.contents().stream()
+                        .map(object -> new Listed(new S3Address(bucket, object.key()), object.size(), object.eTag()))
+                        .toList());
+    }
+
+    /** The names of the folders directly below one. */
+    public List<String> listFolders(S3Address folder) {
+        String prefix = folder.folderPrefix();
+        return pages(
+                ListObjectsV2Request.builder()
+                        .bucket(folder.bucket())
+                        .prefix(prefix)
+                        .delimiter("/")
+                        .build(),
+                page -> page.commonPrefixes().stream()
+                        .map(CommonPrefix::prefix)
+                        .map(child -> child.substring(prefix.length(), child.length() - 1))
+                        .toList());
+    }
+
+    private <T> List<T> pages(ListObjectsV2Request first, Function<ListObjectsV2Response, List<T>> contents) {
+        String what = "list " + new S3Address(first.bucket(), first.prefix());
+        List<T> all = new ArrayList<>();
+        String token = null;
+        do {
+            ListObjectsV2Request request =
+                    first.toBuilder().continuationToken(token).build();
+            ListObjectsV2Response page = call(what, client -> {
+                ListObjectsV2Response answer = client.listObjectsV2(request);
+                if (answer.isTruncated() == null || (answer.isTruncated() && answer.nextContinuationToken() == null)) {
+                    throw new EOFException("the listing does not say where it goes on");
+                }
+                return answer;
+            });
+            all.addAll(contents.apply(page));
+            token = page.isTruncated() ? page.nextContinuationToken() : null;
+        } while (token != null);
+        return all;
+    }
+
+    /** Fills part of an array from one version of an object, and fails if the object is no longer that version. */
+    public void read(S3Address object, String version, long position, byte[] into, int offset, int length) {
+        if (length == 0) {
+            return;
+        }
+        String range = "bytes=" + position + "-" + (position + length - 1);
+        call("read " + object, client -> {
+            try (ResponseInputStream<GetObjectResponse> in = client.getObject(it ->
+                    it.bucket(object.bucket()).key(object.key()).range(range).ifMatch(version))) {
+                if (!Long.valueOf(length).equals(in.response().contentLength())) {
+                    in.abort();
+                    throw new ReckonException(ReckonException.Kind.DATA, object + " does not have " + range);
+                }
+                if (in.readNBytes(into, offset, length) < length) {
+                    throw new EOFException("the answer broke off");
+                }
+                return length;
+            } catch (S3Exception e) {
+                if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND) {
+                    throw new ReckonException(ReckonException.Kind.DATA, object + " was changed or deleted", e);
+                }
+                throw e;
+            }
+        });
+    }
+
+    /** Empty if there is no such object. The parser need not read to the end. */
+    public <T> Optional<T> parse(S3Address object, Parser<T> parser) {
+        return call("read " + object, client -> {
+            try (InputStream in =
+                    client.getObject(it -> it.bucket(object.bucket()).key(object.key()))) {
+                return Optional.of(parser.parse(in));
+            } catch (NoSuchKeyException e) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    /** The object appears whole or not at all. */
+    public void upload(Path file, S3Address object) throws IOException {
+        uploads.upload(file, object);
+    }
+
+    /** Returns false if the object exists, which may be the work of this call's own first try. */
+    public boolean create(S3Address object, byte[] bytes) {
+        return call("write " + object, client -> {
+            try {
+                client.putObject(
+                        it -> it.bucket(object.bucket())
+                                .key(object.key())
+                                .ifNoneMatch("*")
+                                .overrideConfiguration(uploads.deadlineFor(bytes.length)),
+                        RequestBody.fromBytes(bytes));
+                return true;
+            } catch (S3Exception e) {
+                if (e.statusCode() == PRECONDITION_FAILED) {
+                    return false;
+                }
+                throw e;
+            }
+        });
+    }
+
+    public void delete(S3Address object) {
+        call(
+                "delete " + object,
+                client -> client.deleteObject(it -> it.bucket(object.bucket()).key(object.key())));
+    }
+}

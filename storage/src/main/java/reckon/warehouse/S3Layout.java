@@ -1,0 +1,30 @@
+package reckon.warehouse;
+
+import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
+
+/** The places of a warehouse on an object store. Files stay where attempts put them, and only manifests are inside. */
+record S3Layout(S3Address warehouse) {
+    static S3Layout of(String address) {
+        S3Address warehouse = S3Address.parse(address);
+        if (warehouse.key().isEmpty()) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "A warehouse keeps its files beside itself, so it needs a prefix, such as "
+                            + warehouse.resolve("warehouse"));
+        }
+        return new S3Layout(warehouse);
+    }
+
+    S3Address data() {
+        return new S3Address(warehouse.bucket(), warehouse.key() + ".data");
+    }
+
+    S3Address data(String runId) {
+        return data().resolve(Names.encode(runId));
+    }
+
+    S3Address manifest(String key) {
+        return warehouse.resolve(Names.encode(key) + "/" + Manifest.FILE_NAME);
+    }
+}

@@ -1,0 +1,26 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+
+/** Attempts write to the local disk, and upload each finished file under a name of its own. */
+record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) implements Staging {
+    @Override
+    public File create(String table, String attempt) {
+        try {
+            Disk.PLAIN.createFolders(folder);
+        } catch (IOException e) {
+            throw Disk.failure("create " + folder, e);
+        }
+        String name = Names.newFile(attempt);
+        S3Address object = layout.data(runId).resolve(Names.encode(table) + "/" + name);
+        return new LocalFile(Disk.PLAIN, folder.resolve(name), (path, rows) -> {
+            store.upload(path, object);
+            return new OutputFile(table, object.toString(), rows, Files.size(path));
+        });
+    }
+}

@@ -1,0 +1,120 @@
+package reckon.s3;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A gateway on loopback that passes one request a connection to a real store, or spoils it. */
+public final class FaultyProxy implements AutoCloseable {
+    public enum Fault {
+        NONE,
+        THROTTLE,
+        /** Takes no body and never answers. */
+        SILENCE,
+        /** The store gets half of the body. */
+        CUT_REQUEST,
+        /** The store does the work, and the client never learns. */
+        LOSE_ANSWER,
+        CUT_ANSWER
+    }
+
+    private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
+    private static final String SLOW_DOWN = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 36\r\n\r\n"
+            + "<Error><Code>SlowDown</Code></Error>";
+
+    public final AtomicInteger requests = new AtomicInteger();
+    public final AtomicInteger faults = new AtomicInteger();
+
+    private final URI store;
+    private final IntFunction<Fault> faultOfRequest;
+    private final ServerSocket server = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+    private final CountDownLatch closed = new CountDownLatch(1);
+
+    public FaultyProxy(URI store, IntFunction<Fault> faultOfRequest) throws IOException {
+        this.store = store;
+        this.faultOfRequest = faultOfRequest;
+        Thread.ofVirtual().start(() -> {
+            try {
+                while (true) {
+                    Socket client = server.accept();
+                    Thread.ofVirtual().start(() -> serve(client));
+                }
+            } catch (IOException e) {
+                // Closed.
+            }
+        });
+    }
+
+    public URI endpoint() {
+        return URI.create("http://127.0.0.1:" + server.getLocalPort());
+    }
+
+    private void serve(Socket client) {
+        try (client) {
+            InputStream in = new BufferedInputStream(client.getInputStream());
+            String head = readHead(in);
+            Fault fault = faultOfRequest.apply(requests.getAndIncrement());
+            faults.addAndGet(fault == Fault.NONE ? 0 : 1);
+            if (head.contains("100-continue")) {
+                client.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
+            }
+            if (fault == Fault.SILENCE) {
+                closed.await();
+                return;
+            }
+            Matcher length = LENGTH.matcher(head);
+            byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            byte[] answer = fault == Fault.THROTTLE ? SLOW_DOWN.getBytes(ISO_8859_1) : forward(head, body, fault);
+            int sent = switch (fault) {
+                case LOSE_ANSWER -> 0;
+                case CUT_ANSWER -> answer.length - 20;
+                case NONE, THROTTLE, SILENCE, CUT_REQUEST -> answer.length;
+            };
+            client.getOutputStream().write(answer, 0, sent);
+        } catch (IOException | InterruptedException e) {
+            // The client sees a broken connection.
+        }
+    }
+
+    private byte[] forward(String head, byte[] body, Fault fault) throws IOException {
+        try (Socket upstream = new Socket(store.getHost(), store.getPort())) {
+            String closing = head.replaceAll("(?im)^(connection|expect):.*\r\n", "")
+                    .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
+            upstream.getOutputStream().write(closing.getBytes(ISO_8859_1));
+            upstream.getOutputStream().write(body, 0, fault == Fault.CUT_REQUEST ? body.length / 2 : body.length);
+            return fault == Fault.CUT_REQUEST
+                    ? new byte[0]
+                    : upstream.getInputStream().readAllBytes();
+        }
+    }
+
+    private static String readHead(InputStream in) throws IOException {
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n", Math.max(0, head.length() - 4)) < 0) {
+            int next = in.read();
+            if (next < 0) {
+                throw new EOFException();
+            }
+            head.append((char) next);
+        }
+        return head.toString();
+    }
+
+    @Override
+    public void close() throws IOException {
+        closed.countDown();
+        server.close();
+    }
+}

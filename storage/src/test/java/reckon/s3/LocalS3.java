@@ -1,0 +1,93 @@
+package reckon.s3;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** A real MinIO on loopback, shared by the tests of one process and ended with it. */
+public final class LocalS3 {
+    private static final String USER = "reckon";
+    private static final String PASSWORD = "reckon-test";
+    private static final AtomicInteger BUCKETS = new AtomicInteger();
+    private static LocalS3 shared;
+
+    private final URI endpoint;
+
+    private LocalS3(Path program) throws IOException {
+        Path folder = Files.createTempDirectory("reckon-minio");
+        String address;
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = "127.0.0.1:" + free.getLocalPort();
+        }
+        endpoint = URI.create("http://" + address);
+        ProcessBuilder builder = new ProcessBuilder(
+                        program.toString(),
+                        "server",
+                        "--quiet",
+                        "--address=" + address,
+                        "--certs-dir=" + folder.resolve("certs"),
+                        folder.resolve("data").toString())
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve("log").toFile());
+        builder.environment()
+                .putAll(Map.of(
+                        "MINIO_ROOT_USER", USER,
+                        "MINIO_ROOT_PASSWORD", PASSWORD,
+                        "MINIO_UPDATE", "off",
+                        "MINIO_CALLHOME_ENABLE", "off",
+                        "MINIO_BROWSER", "off"));
+        Process process = builder.start();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            process.destroyForcibly().onExit().join();
+            FileUtils.deleteQuietly(folder.toFile());
+        }));
+    }
+
+    /** Skips the test if MinIO is not installed. */
+    public static synchronized LocalS3 shared() throws IOException {
+        if (shared == null) {
+            Optional<Path> program = Stream.concat(
+                            Stream.of(Path.of(System.getProperty("reckon.home"), ".tools", "bin")),
+                            Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                                    .map(Path::of))
+                    .map(folder -> folder.resolve("minio"))
+                    .filter(Files::isExecutable)
+                    .findFirst();
+            assumeTrue(program.isPresent(), "S3 is not tested: minio is neither on PATH nor in .tools/bin");
+            shared = new LocalS3(program.get());
+        }
+        return shared;
+    }
+
+    public URI endpoint() {
+        return endpoint;
+    }
+
+    public S3Store store() {
+        return new S3Store(settings(S3Settings.DEFAULT_TIMEOUT, endpoint));
+    }
+
+    public S3Settings settings(Duration timeout, URI... gateways) {
+        return new S3Settings(List.of(gateways), "us-east-1", USER, PASSWORD, "", timeout);
+    }
+
+    /** Its retries also wait for the server to come up. */
+    public S3Address newBucket() {
+        String bucket = "bucket" + BUCKETS.incrementAndGet();
+        store().call("create " + bucket, client -> client.createBucket(it -> it.bucket(bucket)));
+        return new S3Address(bucket, "");
+    }
+}
