@@ -2,7 +2,7 @@ package reckon.columns;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import reckon.columns.Concatenation.Piece;
 
 /** Collects batches and joins them, one column at a time, so that the rows are never held twice. */
@@ -38,20 +38,19 @@ public final class BatchBuffer {
 
     /** Empties the buffer, which must have rows, into one batch. */
     public Batch take() {
-        return take(UnaryOperator.identity());
+        int count = rows;
+        List<Vector> vectors = new ArrayList<>(columns.size());
+        drain(pieces -> vectors.add(Concatenation.of(pieces)));
+        return new Batch(count, vectors);
     }
 
-    /** Like {@link #take()}, with a step that reorders each column while it is still in the cache. */
-    Batch take(UnaryOperator<Vector> reorder) {
-        List<Vector> vectors = new ArrayList<>(columns.size());
+    /** Empties the buffer, and lets go of each column once the reader has seen it. */
+    void drain(Consumer<List<Piece>> reader) {
         for (List<Piece> pieces : columns) {
-            Vector whole = Concatenation.of(pieces);
+            reader.accept(pieces);
             pieces.clear();
-            vectors.add(reorder.apply(whole));
         }
-        Batch batch = new Batch(rows, vectors);
         clear();
-        return batch;
     }
 
     /** Empties the buffer without a copy, into the batches that it was given. */

@@ -43,7 +43,7 @@ final class Concatenation {
         };
     }
 
-    private static boolean @Nullable [] joinNulls(List<Piece> pieces, int rows) {
+    static boolean @Nullable [] joinNulls(List<Piece> pieces, int rows) {
         boolean[] joined = null;
         int at = 0;
         for (Piece piece : pieces) {

@@ -5,9 +5,16 @@ import java.util.Arrays;
 /** The bytes of the page that is being written, and the packing of numbers into them. */
 final class PageOutput {
     private byte[] buffer = new byte[1024];
+    private final byte[] letterCodes = new byte[256];
+    private final byte[] alphabet = new byte[Pages.MAX_ALPHABET];
+    private int letters;
     private int size;
 
-    /** Ends the page, with room for a reader to load eight bytes from its last one, and starts the next. */
+    int size() {
+        return size;
+    }
+
+    /** All that was written, with room for a reader to load eight bytes from the last one. It then starts anew. */
     byte[] take() {
         reserve(Long.BYTES);
         Memory.putLong(buffer, size, 0);
@@ -29,6 +36,51 @@ final class PageOutput {
         reserve(length);
         System.arraycopy(data, from, buffer, size, length);
         size += length;
+    }
+
+    /** Most text shows within a few dozen bytes that its alphabet is too large. */
+    void writeText(byte[] data, int from, int length) {
+        boolean packs = length >= 4 * Pages.MAX_ALPHABET && findAlphabet(data, from, from + length);
+        writeUnsigned(packs ? letters : 0);
+        if (!packs) {
+            writeBytes(data, from, length);
+            return;
+        }
+        writeBytes(alphabet, 0, letters);
+        reserve(length / 2 + 1);
+        packLetters(data, from, length / 2);
+        writeBytes(data, from + length - length % 2, length % 2);
+    }
+
+    private boolean findAlphabet(byte[] data, int from, int to) {
+        Arrays.fill(letterCodes, (byte) -1);
+        letters = 0;
+        for (int at = nextNewLetter(data, from, to); at < to; at = nextNewLetter(data, at, to)) {
+            if (letters == Pages.MAX_ALPHABET) {
+                return false;
+            }
+            alphabet[letters] = data[at];
+            letterCodes[data[at] & 0xFF] = (byte) letters++;
+        }
+        return true;
+    }
+
+    private int nextNewLetter(byte[] data, int from, int to) {
+        int at = from;
+        while (at < to && letterCodes[data[at] & 0xFF] >= 0) {
+            at++;
+        }
+        return at;
+    }
+
+    private void packLetters(byte[] data, int from, int pairs) {
+        byte[] target = buffer;
+        byte[] codes = letterCodes;
+        int start = size;
+        for (int i = 0; i < pairs; i++) {
+            target[start + i] = (byte) (codes[data[from + 2 * i] & 0xFF] << 4 | codes[data[from + 2 * i + 1] & 0xFF]);
+        }
+        size += pairs;
     }
 
     void writeFlags(boolean[] flags, int from, int count) {
@@ -67,13 +119,17 @@ final class PageOutput {
         long pending = 0;
         int pendingBits = 0;
         for (int i = from; i < from + count; i++) {
-            pending |= divisor.divide(values[i] - base) << pendingBits;
+            long value = divisor.divide(values[i] - base);
+            pending |= value << pendingBits;
             pendingBits += bits;
-            Memory.putLong(target, at, pending);
-            at += pendingBits >>> 3;
-            pending = bits == Long.SIZE ? 0 : pending >>> (pendingBits & ~7);
-            pendingBits &= 7;
+            if (pendingBits >= Long.SIZE) {
+                Memory.putLong(target, at, pending);
+                at += Long.BYTES;
+                pendingBits -= Long.SIZE;
+                pending = value >>> 1 >>> (bits - 1 - pendingBits);
+            }
         }
+        Memory.putLong(target, at, pending);
         size = at + (pendingBits + 7) / 8;
     }
 

@@ -93,8 +93,31 @@ final class PageReader {
 
     private Bytes readStrings(int count, boolean @Nullable [] nulls) {
         int[] offsets = readOffsets(count);
-        at += offsets[count];
-        return new Bytes(Arrays.copyOfRange(page, at - offsets[count], at), offsets, nulls);
+        int length = offsets[count];
+        int letters = readCount();
+        if (letters == 0) {
+            at += length;
+            return new Bytes(Arrays.copyOfRange(page, at - length, at), offsets, nulls);
+        }
+        byte[] alphabet = Arrays.copyOfRange(page, at, at + Pages.MAX_ALPHABET);
+        at += letters;
+        return new Bytes(unpackLetters(alphabet, length), offsets, nulls);
+    }
+
+    /** An odd last byte stands for itself. */
+    private byte[] unpackLetters(byte[] alphabet, int length) {
+        byte[] data = new byte[length];
+        byte[] source = page;
+        int start = at;
+        for (int i = 0; i < length / 2; i++) {
+            data[2 * i] = alphabet[source[start + i] >> 4 & 15];
+            data[2 * i + 1] = alphabet[source[start + i] & 15];
+        }
+        at += length / 2;
+        if (length % 2 == 1) {
+            data[length - 1] = page[at++];
+        }
+        return data;
     }
 
     private int[] readOffsets(int count) {

@@ -1,5 +1,6 @@
 package reckon.columns;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
@@ -9,8 +10,13 @@ import reckon.columns.Vector.Longs;
 import reckon.columns.Vector.Structs;
 import reckon.columns.Vector.Wides;
 
-/** Writes {@link Pages}. It keeps its scratch arrays from page to page, so a small page costs little. */
+/** Writes several {@link Pages} at once, a column at a time, so that only one column need be in page order. */
 final class PageWriter {
+    /** One column of all pages. */
+    private record Written(byte[] bytes, int[] pageStarts) {}
+
+    private final int[] bounds;
+    private final List<Written> columns = new ArrayList<>();
     private final PageOutput output = new PageOutput();
     private long[] numbers = {};
     private int[] usedCodes = {};
@@ -18,18 +24,37 @@ final class PageWriter {
     /** For each word of a dictionary, one more than its code in this page. All zero between uses. */
     private int[] pageCodes = {};
 
-    byte[] write(Batch batch, int from, int count) {
-        output.writeUnsigned(Pages.VERSION);
-        output.writeUnsigned(count);
-        writeAll(batch.vectors(), from, count);
-        return output.take();
+    /** Page {@code i} gets the rows from {@code bounds[i]} to {@code bounds[i + 1]}. */
+    PageWriter(int[] bounds) {
+        this.bounds = bounds;
     }
 
-    private void writeAll(List<Vector> vectors, int from, int count) {
-        output.writeUnsigned(vectors.size());
-        for (Vector vector : vectors) {
-            writeVector(vector, from, count);
+    void addColumn(Vector vector) {
+        int[] pageStarts = new int[bounds.length];
+        for (int page = 0; page < bounds.length - 1; page++) {
+            writeVector(vector, bounds[page], rows(page));
+            pageStarts[page + 1] = output.size();
         }
+        columns.add(new Written(output.take(), pageStarts));
+    }
+
+    long sizeInBytes() {
+        return columns.stream().mapToLong(column -> column.bytes().length).sum();
+    }
+
+    int rows(int page) {
+        return bounds[page + 1] - bounds[page];
+    }
+
+    byte[] page(int page) {
+        output.writeUnsigned(Pages.VERSION);
+        output.writeUnsigned(rows(page));
+        output.writeUnsigned(columns.size());
+        for (Written column : columns) {
+            int start = column.pageStarts()[page];
+            output.writeBytes(column.bytes(), start, column.pageStarts()[page + 1] - start);
+        }
+        return output.take();
     }
 
     private void writeVector(Vector vector, int from, int count) {
@@ -53,7 +78,8 @@ final class PageWriter {
             }
             case Structs v -> {
                 writeHead(Pages.STRUCTS, v, from, count);
-                writeAll(v.fields(), from, count);
+                output.writeUnsigned(v.fields().size());
+                v.fields().forEach(field -> writeVector(field, from, count));
             }
         }
     }
@@ -155,6 +181,6 @@ final class PageWriter {
     private void writeStrings(Bytes strings, int from, int count) {
         int[] offsets = strings.offsets();
         writeLengths(offsets, from, count);
-        output.writeBytes(strings.data(), offsets[from], offsets[from + count] - offsets[from]);
+        output.writeText(strings.data(), offsets[from], offsets[from + count] - offsets[from]);
     }
 }

@@ -7,7 +7,7 @@ package reckon.columns;
  * page    = version, rows, columns, vector...
  * vector  = form (with a flag for NULLs), [NULL bitmap], content
  * content = numbers | numbers numbers | strings | numbers, words, strings | numbers, vector | fields, vector...
- * strings = numbers (the lengths), bytes
+ * strings = numbers (the lengths), size of the alphabet, (alphabet, four bits for each byte | bytes)
  * numbers = bits, base, [divisor, (value - base) / divisor for each value, in that many bits]
  * </pre>
  *
@@ -27,10 +27,15 @@ public final class Pages {
     /** Wider numbers take all 64 bits, so that any number can be read with one load. */
     static final int MAX_PACKED_BITS = 56;
 
+    /** Strings that use no more different bytes than this, such as hexadecimal ids, are packed two bytes to one. */
+    static final int MAX_ALPHABET = 16;
+
     private Pages() {}
 
     public static byte[] encode(Batch batch) {
-        return new PageWriter().write(batch, 0, batch.rows());
+        PageWriter writer = new PageWriter(new int[] {0, batch.rows()});
+        batch.vectors().forEach(writer::addColumn);
+        return writer.page(0);
     }
 
     public static Batch decode(byte[] page) {

@@ -1,8 +1,8 @@
 package reckon.columns;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import reckon.columns.Vector.Longs;
 import reckon.plan.Edge;
 import reckon.plan.Edge.Routing;
@@ -26,7 +26,6 @@ public final class Router {
     private final Canonical keys;
     private final BatchBuffer buffer = new BatchBuffer();
     private final List<int[]> bufferedPartitions = new ArrayList<>();
-    private final PageWriter writer = new PageWriter();
     private long rows;
     private long bytes;
     private long digest;
@@ -54,12 +53,12 @@ public final class Router {
     public void add(Batch batch) {
         rows += batch.rows();
         digest += Hashes.digest(wholeRows.of(batch));
-        if (scatters) {
+        if (scatters && batch.rows() > 0) {
             Batch key = keys.of(batch);
             bufferedPartitions.add(edge.routing() instanceof Routing.Direct ? named(key) : hashed(key));
         }
         buffer.add(batch);
-        if (buffer.bytes() + 2L * Integer.BYTES * buffer.rows() >= flushBytes) {
+        if (buffer.bytes() + (long) Scatter.BYTES_PER_ROW * buffer.rows() >= flushBytes) {
             flush();
         }
     }
@@ -99,56 +98,60 @@ public final class Router {
             return;
         }
         int pageRows = Math.clamp((long) PAGE_BYTES * count / Math.max(1, buffer.bytes()), 1, count);
-        if (!scatters) {
-            send(edge.routing() instanceof Routing.Forward ? task : 0, buffer.take(), 0, count, pageRows);
-            return;
-        }
-        int[] starts = partitionStarts();
-        int[] order = orderByPartition(Arrays.copyOf(starts, starts.length), count);
-        bufferedPartitions.clear();
-        Batch ordered = buffer.take(vector -> Vectors.gather(vector, order, count));
-        for (int partition = 0; partition < edge.partitions(); partition++) {
-            send(partition, ordered, starts[partition], starts[partition + 1] - starts[partition], pageRows);
+        if (scatters) {
+            Scatter scatter = new Scatter(bufferedPartitions, edge.partitions());
+            PageWriter writer = new PageWriter(pageBounds(scatter.starts(), pageRows));
+            buffer.drain(pieces -> writer.addColumn(scatter.ordered(pieces)));
+            sendAll(writer, scatter.starts(), 0);
+            bufferedPartitions.clear();
+        } else {
+            int partition = edge.routing() instanceof Routing.Forward ? task : 0;
+            sendAll(write(buffer.take(), pageRows), new int[] {0, count}, partition);
         }
     }
 
-    private int[] partitionStarts() {
-        int[] starts = new int[edge.partitions() + 1];
-        for (int[] partitions : bufferedPartitions) {
-            for (int partition : partitions) {
-                starts[partition + 1]++;
-            }
-        }
-        for (int partition = 1; partition < starts.length; partition++) {
-            starts[partition] += starts[partition - 1];
-        }
-        return starts;
+    private static PageWriter write(Batch batch, int pageRows) {
+        PageWriter writer = new PageWriter(pageBounds(new int[] {0, batch.rows()}, pageRows));
+        batch.vectors().forEach(writer::addColumn);
+        return writer;
     }
 
-    private int[] orderByPartition(int[] next, int count) {
-        int[] order = new int[count];
-        int row = 0;
-        for (int[] partitions : bufferedPartitions) {
-            for (int partition : partitions) {
-                order[next[partition]++] = row++;
+    /** Cuts each partition's rows into pages of equal size. */
+    private static int[] pageBounds(int[] starts, int pageRows) {
+        IntStream.Builder bounds = IntStream.builder().add(0);
+        for (int i = 1; i < starts.length; i++) {
+            int count = starts[i] - starts[i - 1];
+            int pages = Math.ceilDiv(count, pageRows);
+            for (int page = 1; page <= pages; page++) {
+                bounds.add(starts[i - 1] + (int) ((long) count * page / pages));
             }
         }
-        return order;
+        return bounds.build().toArray();
     }
 
-    /** Cuts the rows into pages of equal size, and cuts again where a few long values made one too large. */
-    private void send(int partition, Batch batch, int from, int count, int pageRows) {
-        int at = from;
-        for (int pagesLeft = Math.ceilDiv(count, pageRows); pagesLeft > 0; pagesLeft--) {
-            int taken = (from + count - at) / pagesLeft;
-            byte[] page = writer.write(batch, at, taken);
-            if (page.length > PAGE_BYTES + PAGE_BYTES / 4 && taken > 1) {
-                send(partition, batch, at, taken, Math.ceilDiv(taken, Math.ceilDiv(page.length, PAGE_BYTES)));
-            } else {
-                bytes += page.length;
-                ports.send(edge.id(), partition, page, taken);
+    private void sendAll(PageWriter writer, int[] starts, int firstPartition) {
+        int page = 0;
+        for (int i = 0; i < starts.length - 1; i++) {
+            for (int row = starts[i]; row < starts[i + 1]; row += writer.rows(page++)) {
+                sendPage(firstPartition + i, writer.page(page), writer.rows(page));
             }
-            at += taken;
         }
+    }
+
+    /**
+     * Pages are cut by the average row, so one with a few long values may have to be cut again. That is no gain when
+     * its rows share one long word, which every part would repeat.
+     */
+    private void sendPage(int partition, byte[] page, int pageRows) {
+        if (page.length > PAGE_BYTES + PAGE_BYTES / 4 && pageRows > 1) {
+            int partRows = Math.ceilDiv(pageRows, Math.ceilDiv(page.length, PAGE_BYTES));
+            PageWriter parts = write(Pages.decode(page), partRows);
+            if (parts.sizeInBytes() < page.length * 5L / 4) {
+                sendAll(parts, new int[] {0, pageRows}, partition);
+                return;
+            }
+        }
+        bytes += page.length;
+        ports.send(edge.id(), partition, page, pageRows);
     }
 }

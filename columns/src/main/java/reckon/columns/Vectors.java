@@ -90,7 +90,7 @@ public final class Vectors {
         return result;
     }
 
-    private static boolean @Nullable [] gather(boolean @Nullable [] nulls, int[] positions, int count) {
+    static boolean @Nullable [] gather(boolean @Nullable [] nulls, int[] positions, int count) {
         if (nulls == null) {
             return null;
         }

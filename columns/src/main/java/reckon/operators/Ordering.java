@@ -40,7 +40,11 @@ final class Ordering {
         List<SortKey> order = new ArrayList<>();
         keys.forEach(key -> order.add(SortKey.ascending(key)));
         order.addAll(orderBy);
-        ties.forEach(tie -> order.add(SortKey.ascending(tie)));
+        for (Column tie : ties) {
+            if (order.stream().noneMatch(earlier -> earlier.column().id() == tie.id())) {
+                order.add(SortKey.ascending(tie));
+            }
+        }
         return new Ordering(order, layout);
     }
 

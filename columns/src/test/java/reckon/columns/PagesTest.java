@@ -52,6 +52,19 @@ class PagesTest {
     }
 
     @Test
+    void packsStringsOfFewLetters() {
+        assertBitsPerRow(16 * 4, Type.VARCHAR, _ -> "%016X".formatted(random.nextLong()));
+        for (String letters : List.of("7", "0é", "0123456789abcdef", "0123456789abcdef-")) {
+            for (int length = 60; length < 200; length++) {
+                Batch batch = new Batch(
+                        1,
+                        List.of(Vectors.strings(List.of(letters.repeat(length).substring(0, length)))));
+                assertThat(Rows.of(Pages.decode(Pages.encode(batch)))).isEqualTo(Rows.of(batch));
+            }
+        }
+    }
+
+    @Test
     void keepsRowsWithoutColumns() {
         assertThat(Pages.decode(Pages.encode(new Batch(300, List.of())))).isEqualTo(new Batch(300, List.of()));
     }

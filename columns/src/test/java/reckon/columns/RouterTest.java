@@ -135,6 +135,16 @@ class RouterTest {
         assertThat(rows(0)).isEqualTo(Rows.of(batch));
     }
 
+    @Test
+    void doesNotRepeatALongConstantForEveryRow() {
+        Vector constant =
+                Vectors.repeat(Vectors.strings(List.of("the quick brown fox jumps ".repeat(80_000))), 0, 1000);
+        List<Column> columns = List.of(new Column(1, "text", Type.VARCHAR));
+        Sent sent = route(columns, new Routing.Broadcast(), 1, 64 << 20, List.of(new Batch(1000, List.of(constant))));
+        assertThat(sent.bytes()).isLessThan(5_000_000);
+        assertThat(ports.batches(0).stream().mapToLong(Hashes::digest).sum()).isEqualTo(sent.digest());
+    }
+
     private Sent route(List<Column> columns, Routing routing, int partitions, long budgetBytes, List<Batch> batches) {
         ports = new RecordingPorts(partitions);
         Router router = new Router(edge(columns, routing, partitions), TASK, ports, budgetBytes);
