@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A failure with a message for the user. Its kind decides whether the work is tried again. */
@@ -28,6 +29,12 @@ public final class ReckonException extends RuntimeException {
     public ReckonException(Kind kind, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.kind = kind;
+    }
+
+    /** @param what completes "Cannot ..." */
+    public static ReckonException of(String what, IOException cause) {
+        boolean full = String.valueOf(cause.getMessage()).contains("No space left");
+        return new ReckonException(full ? Kind.DISK_FULL : Kind.TRANSIENT, "Cannot " + what + ": " + cause, cause);
     }
 
     public Kind kind() {

@@ -2,6 +2,8 @@ package reckon.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** From the leader to a worker. A run is named by its id and execution together. */
@@ -45,9 +47,24 @@ public sealed interface Order {
     /**
      * A worker with blocks of the given producers.
      *
-     * @param attempts the attempt of each producer; with both empty, all that the worker has in its inbox
+     * @param attempts the attempt of each producer; empty for blocks in the worker's inbox, and then no producers
+     *     means all
      */
-    record Source(String address, int[] producers, long[] attempts) {}
+    record Source(String address, int[] producers, long[] attempts) {
+        public Source only(IntPredicate producer) {
+            int[] kept = IntStream.range(0, producers.length)
+                    .filter(index -> producer.test(producers[index]))
+                    .toArray();
+            return new Source(
+                    address,
+                    IntStream.of(kept).map(index -> producers[index]).toArray(),
+                    attempts.length == 0
+                            ? attempts
+                            : IntStream.of(kept)
+                                    .mapToLong(index -> attempts[index])
+                                    .toArray());
+        }
+    }
 
     /** Answers {@link Report.Missing}, in parts if some producers must run again first. */
     record Located(String run, long attempt, int edge, List<Source> sources) implements InRun {}

@@ -8,7 +8,7 @@ public sealed interface PeerMessage extends Message {
 
     String from();
 
-    /** Travels on the bulk lane with the pieces' pages as payloads, in order. Without pieces it only asks for an ack. */
+    /** Travels with the pieces' pages as payloads, in order. Without pieces it only asks for an ack. */
     record Blocks(String run, String from, long sequence, List<Piece> pieces) implements PeerMessage {}
 
     /** What the receiver does with a block. */
@@ -34,6 +34,7 @@ public sealed interface PeerMessage extends Message {
             long digest,
             int blockPages,
             long blockBytes,
+            long blockChecksum,
             int firstPage,
             int pages) {}
 

@@ -96,6 +96,14 @@ public record RunShape(String run, long id, List<Peer> roster, List<StageShape> 
         return families;
     }
 
+    /** The place of a worker in the roster, or -1. */
+    public int placeOf(String address) {
+        return IntStream.range(0, roster.size())
+                .filter(place -> roster.get(place).address().equals(address))
+                .findFirst()
+                .orElse(-1);
+    }
+
     /** Whether a broadcast has so many readers that it is pushed to the whole roster. */
     public boolean reachesEveryone(EdgeShape edge) {
         int readers = edge.consumers().stream()

@@ -84,8 +84,7 @@ final class Lineage {
     void displace(Member member) {
         placement.unqueueAll(member).forEach(this::consider);
         int workers = run.shape.roster().size();
-        int place =
-                run.shape.roster().stream().map(peer -> peer.address()).toList().indexOf(member.address);
+        int place = run.shape.placeOf(member.address);
         for (StageState stage : place < 0 ? List.<StageState>of() : run.stages) {
             int first = Math.floorMod(place - stage.shape.homeOffset(), workers);
             for (int index = first; index < stage.tasks.size(); index += workers) {

@@ -82,10 +82,15 @@ final class Membership {
 
     void receive(Message.FromWorker message, long now) {
         Member member = members.get(message.from());
-        if (member == null || message.term() != term) {
+        if (message.term() > term) {
             return;
         }
-        if (message.session() != member.session) {
+        if (member == null) {
+            // Its session is with this coordinator's last term as leader.
+            knocked(message.from(), now);
+            return;
+        }
+        if (message.term() != term || message.session() != member.session) {
             if (!member.inSession && now - member.invitedMillis >= REINVITE_MILLIS) {
                 member.invitedMillis = now;
                 knocked(member.address, now);

@@ -4,14 +4,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
 import reckon.protocol.Report;
-import reckon.protocol.RunShape;
 import reckon.protocol.Work;
 
 /** Hands each event of a run to the part that deals with it. */
@@ -93,11 +91,9 @@ final class RunDriver {
 
     void lost(Member member, String cause) {
         faults.lost(member, cause);
-        if (run.now - begunMillis < RELAY_MILLIS) {
-            List<RunShape.Peer> roster = run.shape.roster();
-            IntStream.range(0, roster.size())
-                    .filter(place -> roster.get(place).address().equals(member.address))
-                    .forEach(place -> relay(new RelayTree(roster, 0).below(place, run.avoided)));
+        int place = run.shape.placeOf(member.address);
+        if (place >= 0 && run.now - begunMillis < RELAY_MILLIS) {
+            relay(new RelayTree(run.shape.roster(), 0).below(place, run.avoided));
         }
     }
 

@@ -1,0 +1,197 @@
+package reckon.worker;
+
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import reckon.exchange.Page;
+import reckon.plan.ReckonException;
+
+/**
+ * Holds pages in memory within a budget, and the rest on disk. Nobody ever waits for room: a page that does not fit is
+ * written by the thread that brings it. Safe for any thread.
+ */
+final class PageStore {
+    /** The array's header, the page and its place in a block. */
+    private static final int OVERHEAD_BYTES = 96;
+
+    private final class StoredPage implements Page {
+        final String group;
+        final int size;
+        final int checksum;
+        // Guarded by the store's lock. A page is in memory, on disk or freed.
+        byte @Nullable [] bytes;
+        SpillFiles.@Nullable Extent extent;
+        volatile boolean damaged;
+
+        StoredPage(String group, byte[] bytes) {
+            this.group = group;
+            this.size = bytes.length;
+            this.checksum = checksumOf(bytes);
+            this.bytes = bytes;
+        }
+
+        @Override
+        public int bytes() {
+            return size;
+        }
+
+        @Override
+        public int checksum() {
+            return checksum;
+        }
+
+        @Override
+        public boolean isDamaged() {
+            return damaged;
+        }
+
+        @Override
+        public void cool() {
+            synchronized (PageStore.this) {
+                if (bytes != null) {
+                    cold.add(this);
+                }
+            }
+        }
+
+        @Override
+        public void free() {
+            synchronized (PageStore.this) {
+                leaveMemory(this);
+                if (extent != null) {
+                    files.free(extent);
+                    extent = null;
+                }
+            }
+        }
+    }
+
+    private final long budgetBytes;
+    private final SpillFiles files;
+    private final SequencedSet<StoredPage> cold = new LinkedHashSet<>();
+    private long heldBytes;
+
+    PageStore(long budgetBytes, SpillFiles files) {
+        this.budgetBytes = budgetBytes;
+        this.files = files;
+    }
+
+    /** @param group pages that are likely to be freed together */
+    Page put(String group, byte[] bytes) {
+        var page = new StoredPage(group, bytes);
+        synchronized (this) {
+            heldBytes += page.size + OVERHEAD_BYTES;
+        }
+        try {
+            for (StoredPage victim = victim(page); victim != null; victim = victim(page)) {
+                spill(victim);
+            }
+            return page;
+        } catch (IOException e) {
+            page.free();
+            throw failure(e);
+        }
+    }
+
+    /** The oldest cold page, or else the newcomer: the pages in memory will be read before it. */
+    private synchronized @Nullable StoredPage victim(StoredPage newcomer) {
+        if (heldBytes <= budgetBytes || newcomer.bytes == null) {
+            return null;
+        }
+        return cold.isEmpty() ? newcomer : cold.removeFirst();
+    }
+
+    private void spill(StoredPage page) throws IOException {
+        byte[] bytes;
+        synchronized (this) {
+            bytes = page.bytes;
+        }
+        if (bytes == null) {
+            return;
+        }
+        SpillFiles.Extent extent = files.write(page.group, bytes);
+        synchronized (this) {
+            if (page.bytes == null) {
+                files.free(extent);
+            } else {
+                page.extent = extent;
+                leaveMemory(page);
+            }
+        }
+    }
+
+    private void leaveMemory(StoredPage page) {
+        if (page.bytes != null) {
+            page.bytes = null;
+            heldBytes -= page.size + OVERHEAD_BYTES;
+            cold.remove(page);
+        }
+    }
+
+    /** Fails with a transient error if the page has been freed or is damaged. */
+    byte[] read(Page handle) {
+        var page = (StoredPage) handle;
+        SpillFiles.Extent extent;
+        synchronized (this) {
+            if (page.bytes != null) {
+                return page.bytes;
+            }
+            extent = page.extent;
+        }
+        try {
+            if (extent == null) {
+                throw new IOException("it has been freed");
+            }
+            byte[] bytes = files.read(extent);
+            if (checksumOf(bytes) != page.checksum) {
+                throw new IOException("its checksum does not match");
+            }
+            return bytes;
+        } catch (IOException e) {
+            page.damaged = true;
+            throw new ReckonException(
+                    ReckonException.Kind.TRANSIENT,
+                    "Cannot read a block from " + files.folder() + ": " + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** Moves the pages to the disk, and waits until they are on it. */
+    void sync(List<Page> pages) {
+        Set<SpillFiles.Segment> segments = new LinkedHashSet<>();
+        try {
+            for (Page handle : pages) {
+                var page = (StoredPage) handle;
+                spill(page);
+                synchronized (this) {
+                    if (page.extent != null) {
+                        segments.add(page.extent.segment());
+                    }
+                }
+            }
+            for (SpillFiles.Segment segment : segments) {
+                segment.sync();
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    private ReckonException failure(IOException cause) {
+        return ReckonException.of("write blocks to " + files.folder(), cause);
+    }
+
+    private static int checksumOf(byte[] bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,248 @@
+package reckon.worker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.exchange.Job;
+import reckon.exchange.Page;
+import reckon.exchange.WorkerCore;
+import reckon.exchange.WorkerEffects;
+import reckon.net.Credentials;
+import reckon.net.Lane;
+import reckon.net.Receiver;
+import reckon.net.Transport;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+import reckon.plan.TaskReport;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.Work;
+import reckon.protocol.WorkerInfo;
+
+/**
+ * Carries events to a {@link WorkerCore} and carries out its effects. The core has a thread of its own that never
+ * touches the disk, so a busy worker still sends heartbeats. The core's windows and slots bound every queue here.
+ */
+final class WorkerHost implements WorkerEffects, Receiver {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkerHost.class);
+    /** In a larger run, many workers may never have anything to say to each other. */
+    private static final int MOST_EARLY_CONNECTIONS = 1_024;
+
+    private static final int STOP_SECONDS = 5;
+
+    private final ScheduledThreadPoolExecutor coreThread = threads("worker", 1);
+    private final ExecutorService sender = threads("sender", 1);
+    private final ExecutorService chores = threads("chores", 2);
+    private final ExecutorService taskThreads;
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final WorkerNode.Handler handler;
+    private final TaskRunner runner;
+    private final PageStore store;
+    private final Transport transport;
+    private final WorkerCore core;
+    /** Only the core's thread uses the map. */
+    private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
+
+    WorkerHost(
+            WorkerNode.Settings settings,
+            Credentials credentials,
+            List<Class<?>> otherFamilies,
+            WorkerNode.Handler handler,
+            Path blocks,
+            long keptBlockBytes,
+            TaskRunner runner)
+            throws IOException {
+        this.handler = handler;
+        this.runner = runner;
+        taskThreads = threads("task", settings.slots());
+        store = new PageStore(keptBlockBytes, new SpillFiles(blocks, settings.blockDiskBytes(), chores));
+        List<Class<?>> families = new ArrayList<>(otherFamilies);
+        families.addFirst(Message.class);
+        transport = new Transport(settings.listen(), credentials, families, this);
+        var info = new WorkerInfo(
+                settings.id(),
+                settings.machine(),
+                transport.address(),
+                settings.slots(),
+                settings.memoryBytes(),
+                ProcessHandle.current().pid(),
+                settings.dir().toAbsolutePath().toString());
+        core = new WorkerCore(info, settings.coordinators(), nowMillis(), this);
+        transport.start();
+        var _ = coreThread.scheduleWithFixedDelay(
+                () -> guarded(core::tick), 0, WorkerCore.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Work that arrives after the worker has stopped is dropped. */
+    private static ScheduledThreadPoolExecutor threads(String name, int count) {
+        return new ScheduledThreadPoolExecutor(
+                count,
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private void onCore(LongConsumer event) {
+        coreThread.execute(() -> guarded(event));
+    }
+
+    /** A core that has thrown is in an unknown state. Its silence makes the leader move its work. */
+    private void guarded(LongConsumer event) {
+        if (!failure.isDone()) {
+            try {
+                event.accept(nowMillis());
+            } catch (RuntimeException | Error e) {
+                LOG.error("The worker has stopped", e);
+                failure.complete(e);
+            }
+        }
+    }
+
+    @Override
+    public void onMessage(String from, Object message, List<byte[]> payloads) {
+        switch (message) {
+            case PeerMessage.Blocks blocks -> storeAndDeliver(blocks, payloads);
+            case Message other -> onCore(now -> core.receive(other, List.of(), now));
+            default -> handler.handle(transport, from, message);
+        }
+    }
+
+    private void storeAndDeliver(PeerMessage.Blocks blocks, List<byte[]> payloads) {
+        List<Page> pages = new ArrayList<>(payloads.size());
+        try {
+            for (PeerMessage.Piece piece : blocks.pieces()) {
+                String group = JobPorts.groupOf(blocks.run(), piece.edge());
+                for (int page = 0; page < piece.pages() && pages.size() < payloads.size(); page++) {
+                    pages.add(store.put(group, payloads.get(pages.size())));
+                }
+            }
+            onCore(now -> core.receive(blocks, pages, now));
+        } catch (ReckonException e) {
+            pages.forEach(Page::free);
+            onCore(now -> core.couldNotStore(blocks, e, now));
+        }
+    }
+
+    @Override
+    public void onDisconnect(String address) {
+        onCore(now -> core.disconnected(address, now));
+    }
+
+    @Override
+    public void send(String address, Message message) {
+        // Workers use one lane between them, since each connection costs a handshake for every pair.
+        Lane lane = message instanceof PeerMessage ? Lane.BULK : Lane.CONTROL;
+        var _ = transport.send(address, lane, message, List.of());
+    }
+
+    @Override
+    public void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages) {
+        sender.execute(() -> {
+            try {
+                var _ = transport.send(
+                        address,
+                        Lane.BULK,
+                        blocks,
+                        pages.stream().map(store::read).toList());
+            } catch (RuntimeException e) {
+                LOG.debug("Run {}: did not send blocks to {}: {}", blocks.run(), address, e.getMessage());
+            }
+        });
+    }
+
+    @Override
+    public void begin(Order.Begin begin) {
+        works.put(begin.shape().run(), CompletableFuture.supplyAsync(() -> Work.decode(begin.work()), chores));
+        if (begin.shape().roster().size() <= MOST_EARLY_CONNECTIONS) {
+            chores.execute(() -> begin.shape().roster().stream()
+                    .filter(peer -> !peer.address().equals(address()))
+                    .forEach(peer -> transport.connect(peer.address(), Lane.BULK)));
+        }
+    }
+
+    @Override
+    public void execute(Job job) {
+        CompletableFuture<Work> work = Objects.requireNonNull(works.get(job.run()));
+        taskThreads.execute(() -> {
+            long startMillis = nowMillis();
+            try {
+                String attempt = "a" + Long.toHexString(job.attempt());
+                TaskReport report = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
+                long millis = nowMillis() - startMillis;
+                onCore(now -> core.finished(job, report, millis, now));
+            } catch (ReckonException e) {
+                failed(job, e.kind(), e.getMessage(), e);
+            } catch (OutOfMemoryError e) {
+                failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
+            } catch (RuntimeException | Error e) {
+                failed(job, Kind.TRANSIENT, "Internal error: " + e, e);
+            }
+        });
+    }
+
+    private void failed(Job job, Kind kind, String cause, Throwable error) {
+        if (!job.isCancelled()) {
+            LOG.warn("Run {}: task {} of stage {} failed: {}", job.run(), job.task(), job.stage(), cause, error);
+        }
+        onCore(now -> core.failed(job, kind, cause, now));
+    }
+
+    @Override
+    public void sync(String run, long attempt, List<Page> pages) {
+        chores.execute(() -> {
+            try {
+                store.sync(pages);
+                onCore(now -> core.synced(run, attempt, true, now));
+            } catch (ReckonException e) {
+                LOG.warn("Run {}: could not sync durable blocks: {}", run, e.getMessage());
+                onCore(now -> core.synced(run, attempt, false, now));
+            }
+        });
+    }
+
+    @Override
+    public void end(String run) {
+        CompletableFuture<Work> work = works.remove(run);
+        if (work != null) {
+            var _ = work.thenAcceptAsync(ended -> runner.forget(ended.settings().runId()), chores);
+        }
+    }
+
+    String address() {
+        return transport.address();
+    }
+
+    CompletableFuture<Throwable> failure() {
+        return failure;
+    }
+
+    /** Returns whether all tasks have ended. */
+    boolean stop() {
+        onCore(_ -> core.close());
+        coreThread.shutdown();
+        transport.close();
+        List.of(sender, chores, taskThreads).forEach(ExecutorService::shutdown);
+        try {
+            return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package reckon.worker;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.commons.io.FileUtils;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import reckon.net.Transport;
+import reckon.plan.ReckonException;
+import reckon.task.Kernel;
+import reckon.task.MemorySplit;
+
+/** One worker. It runs from its construction until it is closed, and finds the leader by itself. */
+public final class WorkerNode implements AutoCloseable {
+    /**
+     * @param coordinators the addresses on which all coordinators listen to workers
+     * @param dir this worker's alone; its scratch is emptied at every start
+     * @param memoryBytes for the whole process
+     * @param blockDiskBytes the most that blocks may take of the disk, beyond which it counts as full
+     */
+    public record Settings(
+            String id,
+            String machine,
+            Address listen,
+            List<String> coordinators,
+            Path dir,
+            int slots,
+            long memoryBytes,
+            long blockDiskBytes) {
+        public Settings(
+                String id,
+                String machine,
+                Address listen,
+                List<String> coordinators,
+                Path dir,
+                int slots,
+                long memoryBytes) {
+            this(id, machine, listen, coordinators, dir, slots, memoryBytes, Long.MAX_VALUE);
+        }
+    }
+
+    /** Takes the messages that are not the scheduler's, on a thread of the transport. */
+    public interface Handler {
+        void handle(Transport transport, String from, Object message);
+    }
+
+    private final FileChannel lockFile;
+    private final Path scratch;
+    private final TaskRunner runner;
+    private final WorkerHost host;
+
+    /** @param otherFamilies the transport's families after {@link reckon.protocol.Message} */
+    public WorkerNode(Settings settings, Credentials credentials, List<Class<?>> otherFamilies, Handler handler)
+            throws IOException {
+        this(
+                settings,
+                credentials,
+                otherFamilies,
+                handler,
+                memoryOf(settings).keptBlockBytes(),
+                folder -> new KernelRunner(new Kernel(folder, settings.slots(), memoryOf(settings))));
+    }
+
+    WorkerNode(
+            Settings settings,
+            Credentials credentials,
+            List<Class<?>> otherFamilies,
+            Handler handler,
+            long keptBlockBytes,
+            Function<Path, TaskRunner> runners)
+            throws IOException {
+        lockFile = lock(settings.dir());
+        scratch = settings.dir().resolve("scratch");
+        FileUtils.deleteDirectory(scratch.toFile());
+        runner = runners.apply(Files.createDirectories(scratch.resolve("tasks")));
+        Path blocks = Files.createDirectories(scratch.resolve("blocks"));
+        host = new WorkerHost(settings, credentials, otherFamilies, handler, blocks, keptBlockBytes, runner);
+    }
+
+    private static MemorySplit memoryOf(Settings settings) {
+        return MemorySplit.of(settings.memoryBytes(), settings.slots());
+    }
+
+    private static FileChannel lock(Path dir) throws IOException {
+        Files.createDirectories(dir);
+        FileChannel file =
+                FileChannel.open(dir.resolve("worker.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (file.tryLock() == null) {
+            file.close();
+            throw new ReckonException(ReckonException.Kind.USAGE, "Another worker is using the folder " + dir);
+        }
+        return file;
+    }
+
+    public String address() {
+        return host.address();
+    }
+
+    /** Waits for an internal error, after which the worker is silent and its process should end. */
+    public Throwable awaitFailure() {
+        return host.failure().join();
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (host.stop()) {
+            runner.close();
+        }
+        FileUtils.deleteQuietly(scratch.toFile());
+        lockFile.close();
+    }
+}

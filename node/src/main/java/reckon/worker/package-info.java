@@ -1,0 +1,2 @@
+/** The worker process: the threads, disk and network around {@link reckon.exchange.WorkerCore} and the kernel. */
+package reckon.worker;

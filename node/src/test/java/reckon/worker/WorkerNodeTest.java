@@ -1,0 +1,157 @@
+package reckon.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.Edge;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskPorts;
+import reckon.plan.TaskReport;
+import reckon.protocol.Work;
+
+class WorkerNodeTest {
+    private static final long PLENTY = 1L << 30;
+    private static final PageChain CHAIN = new PageChain(4, 9, 3, 10_000);
+
+    @TempDir
+    Path dir;
+
+    /** The chain, with something done at the start of each task. */
+    private record Hooked(IntConsumer atStage) implements TaskRunner {
+        @Override
+        public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+            atStage.accept(stage);
+            return CHAIN.run(work, stage, task, attempt, ports);
+        }
+
+        @Override
+        public void forget(String runId) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @Test
+    void everyModeDeliversEveryPageInOrder() throws Exception {
+        try (var cluster = new TestCluster(dir, 3, PLENTY, PLENTY, _ -> CHAIN)) {
+            for (Edge.Mode mode : Edge.Mode.values()) {
+                TestCluster.Finish finish = cluster.run(CHAIN.plan(mode));
+                assertThat(hashes(finish)).isEqualTo(CHAIN.expected());
+                assertThat(finish.figures().shuffledBytes()).isPositive();
+                assertThat(finish.figures().durableBytes())
+                        .isEqualTo(mode == Edge.Mode.DURABLE ? 3L * 9 * 9 * 3 * 10_000 : 0);
+            }
+        }
+    }
+
+    @Test
+    void blocksFarBeyondTheBudgetGoThroughTheDiskAndAreCollected() throws Exception {
+        var chain = new PageChain(3, 4, 40, 100_000);
+        try (var cluster = new TestCluster(dir, 2, 1 << 20, PLENTY, _ -> chain)) {
+            assertThat(hashes(cluster.run(chain.plan(Edge.Mode.KEEP)))).isEqualTo(chain.expected());
+            for (int wait = 0; wait < 200 && !pageFiles(dir).isEmpty(); wait++) {
+                Thread.sleep(50);
+            }
+            assertThat(pageFiles(dir)).isEmpty();
+        }
+    }
+
+    @Test
+    void aWorkerThatStopsMidRunCostsOnlyARetry() throws Exception {
+        var reached = new CompletableFuture<Void>();
+        var stopped = new CompletableFuture<Void>();
+        var runner = new Hooked(stage -> {
+            if (stage == 2) {
+                reached.complete(null);
+                stopped.join();
+            }
+        });
+        try (var cluster =
+                new TestCluster(dir, 3, PLENTY, PLENTY, index -> index == 1 ? new Hooked(_ -> {}) : runner)) {
+            WorkerNode victim = cluster.workers.remove(1);
+            reached.thenRunAsync(() -> {
+                try {
+                    victim.close();
+                    stopped.complete(null);
+                } catch (IOException e) {
+                    stopped.completeExceptionally(e);
+                }
+            });
+            TestCluster.Finish finish = cluster.run(CHAIN.plan(Edge.Mode.KEEP));
+            assertThat(hashes(finish)).isEqualTo(CHAIN.expected());
+            assertThat(finish.figures().attempts())
+                    .isGreaterThan(finish.figures().tasks());
+        }
+    }
+
+    @Test
+    void blocksThatRotOnDiskAreMadeAgain() throws Exception {
+        var fired = new AtomicBoolean();
+        var runner = new Hooked(stage -> {
+            if (stage == 1 && !fired.getAndSet(true)) {
+                pageFiles(dir.resolve("w0")).forEach(WorkerNodeTest::overwrite);
+            }
+        });
+        try (var cluster = new TestCluster(dir, 2, 0, PLENTY, index -> index == 0 ? runner : CHAIN)) {
+            TestCluster.Finish finish = cluster.run(CHAIN.plan(Edge.Mode.KEEP));
+            assertThat(fired).isTrue();
+            assertThat(hashes(finish)).isEqualTo(CHAIN.expected());
+            assertThat(finish.figures().attempts())
+                    .isGreaterThan(finish.figures().tasks());
+        }
+    }
+
+    @Test
+    void whenEveryDiskIsFullTheRunFailsByName() throws Exception {
+        try (var cluster = new TestCluster(dir, 2, 0, 50_000, _ -> CHAIN)) {
+            assertThatThrownBy(() -> cluster.run(CHAIN.plan(Edge.Mode.KEEP)))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            ReckonException.class, e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.DISK_FULL))
+                    .hasMessageContaining("No space left");
+        }
+    }
+
+    @Test
+    void scratchOfAnEarlierLifeIsDeletedAtStart() throws Exception {
+        Files.writeString(
+                Files.createDirectories(dir.resolve("w0/scratch/blocks")).resolve("1.pages"), "left over");
+        try (var _ = new TestCluster(dir, 1, PLENTY, PLENTY, _ -> CHAIN)) {
+            assertThat(pageFiles(dir)).isEmpty();
+        }
+    }
+
+    private static List<Long> hashes(TestCluster.Finish finish) {
+        return finish.reports().stream().map(TaskReport::inputRows).toList();
+    }
+
+    private static List<Path> pageFiles(Path folder) {
+        try (Stream<Path> folders = Files.find(folder, 3, (path, _) -> path.endsWith("blocks"))) {
+            return folders.flatMap(blocks -> Stream.of(blocks.toFile().listFiles()))
+                    .map(file -> file.toPath())
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void overwrite(Path file) {
+        try {
+            Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

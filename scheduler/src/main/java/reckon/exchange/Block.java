@@ -1,0 +1,75 @@
+package reckon.exchange;
+
+import java.util.List;
+import reckon.protocol.PeerMessage.Piece;
+import reckon.protocol.PeerMessage.Purpose;
+import reckon.protocol.Result;
+
+/** All of one attempt's rows for one partition. Its pages are freed when the last user has released it. */
+final class Block {
+    final int edge;
+    final int producer;
+    final int partition;
+    final long attempt;
+    /** Of all that the attempt sent on this edge. */
+    final long digest;
+
+    final List<Page> pages;
+    final long bytes;
+    final long checksum;
+    /** It came over the network, and no finished task has counted it yet. */
+    boolean uncounted;
+
+    private int users = 1;
+
+    Block(int edge, int producer, int partition, long attempt, long digest, List<Page> pages) {
+        this.edge = edge;
+        this.producer = producer;
+        this.partition = partition;
+        this.attempt = attempt;
+        this.digest = digest;
+        this.pages = List.copyOf(pages);
+        long size = 0;
+        long sum = 0;
+        for (int index = 0; index < pages.size(); index++) {
+            size += pages.get(index).bytes();
+            sum += Result.term(index, pages.get(index).checksum());
+        }
+        this.bytes = size;
+        this.checksum = sum;
+    }
+
+    Piece piece(Purpose purpose, int firstPage, int pageCount) {
+        return new Piece(
+                purpose,
+                edge,
+                producer,
+                partition,
+                attempt,
+                digest,
+                pages.size(),
+                bytes,
+                checksum,
+                firstPage,
+                pageCount);
+    }
+
+    Block retain() {
+        users++;
+        return this;
+    }
+
+    void release() {
+        if (--users == 0) {
+            pages.forEach(Page::free);
+        }
+    }
+
+    void cool() {
+        pages.forEach(Page::cool);
+    }
+
+    boolean isDamaged() {
+        return pages.stream().anyMatch(Page::isDamaged);
+    }
+}

@@ -1,0 +1,159 @@
+package reckon.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import reckon.plan.TaskReport;
+import reckon.protocol.Order;
+import reckon.protocol.Result;
+import reckon.protocol.RunShape;
+import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.RunShape.Spread;
+
+/** An attempt with all of its input. While it executes, only the thread that executes it adds output. */
+public final class Job {
+    /** What the attempt has sent to one partition. */
+    private static final class Draft {
+        final List<Page> pages = new ArrayList<>(1);
+        long rows;
+    }
+
+    final Order.Assign assign;
+    private final RunShape shape;
+    private final Map<Integer, List<Block>> inputs;
+    private final Map<Integer, Draft[]> drafts = new HashMap<>();
+    private volatile boolean cancelled;
+
+    /** @param inputs retained for it, by edge and producer */
+    Job(Order.Assign assign, RunShape shape, Map<Integer, List<Block>> inputs) {
+        this.assign = assign;
+        this.shape = shape;
+        this.inputs = inputs;
+        for (int edge : shape.stages().get(stage()).outputs()) {
+            drafts.put(edge, new Draft[Output.width(shape.edges().get(edge))]);
+        }
+    }
+
+    public String run() {
+        return assign.run();
+    }
+
+    public long attempt() {
+        return assign.attempt();
+    }
+
+    public int stage() {
+        return assign.stage();
+    }
+
+    public int task() {
+        return assign.task();
+    }
+
+    /** In the order of their producers. */
+    public List<Page> pages(int edge) {
+        return blocks(edge).stream().flatMap(block -> block.pages.stream()).toList();
+    }
+
+    public long bytes(int edge) {
+        return blocks(edge).stream().mapToLong(block -> block.bytes).sum();
+    }
+
+    /** The job now owns the page. */
+    public void add(int edge, int partition, Page page, int rows) {
+        Draft[] partitions = draftsOf(edge);
+        int place = Output.placeOf(shape.edges().get(edge), partition);
+        if (partitions[place] == null) {
+            partitions[place] = new Draft();
+        }
+        partitions[place].pages.add(page);
+        partitions[place].rows += rows;
+    }
+
+    /** Any thread may ask. */
+    public boolean isCancelled() {
+        return cancelled;
+    }
+
+    void cancel() {
+        cancelled = true;
+    }
+
+    long inputBytes() {
+        return assign.inputs().stream().mapToLong(input -> bytes(input.edge())).sum();
+    }
+
+    /** Turns what it sent into blocks. */
+    Output complete(TaskReport report, long millis) {
+        List<Integer> edges = shape.stages().get(stage()).outputs();
+        var output = new Output(shape);
+        long[] made = new long[edges.size()];
+        for (int index = 0; index < made.length; index++) {
+            made[index] = addBlocks(edges.get(index), report, output);
+        }
+        long[] seen = assign.inputs().stream()
+                .mapToLong(input -> blocks(input.edge()).stream()
+                        .mapToLong(block -> Result.term(block.producer, block.digest))
+                        .sum())
+                .toArray();
+        boolean forgets = assign.push()
+                && edges.stream().anyMatch(edge -> shape.edges().get(edge).forgets());
+        output.result = new Result(attempt(), stage(), task(), millis, report, made, seen, countRemote(), !forgets);
+        return output;
+    }
+
+    /** The digest covers where the rows went as well as what they are. */
+    private long addBlocks(int edge, TaskReport report, Output output) {
+        Draft[] partitions = draftsOf(edge);
+        long digest = report.sent().stream()
+                .filter(sent -> sent.edge() == edge)
+                .mapToLong(TaskReport.Sent::digest)
+                .sum();
+        for (int place = 0; place < partitions.length; place++) {
+            digest += partitions[place] == null || partitions[place].rows == 0
+                    ? 0
+                    : Result.term(place, partitions[place].rows);
+        }
+        EdgeShape edgeShape = shape.edges().get(edge);
+        for (int place = 0; place < partitions.length; place++) {
+            List<Page> pages = partitions[place] == null ? List.of() : partitions[place].pages;
+            int partition = edgeShape.spread() == Spread.FORWARD ? task() : place;
+            output.put(new Block(edge, task(), partition, attempt(), digest, pages));
+        }
+        drafts.remove(edge);
+        return digest;
+    }
+
+    private long countRemote() {
+        long bytes = 0;
+        for (List<Block> blocks : inputs.values()) {
+            for (Block block : blocks) {
+                bytes += block.uncounted ? block.bytes : 0;
+                block.uncounted = false;
+            }
+        }
+        return bytes;
+    }
+
+    /** Lets go of its input, and of output that was not completed. */
+    void close() {
+        inputs.values().forEach(blocks -> blocks.forEach(Block::release));
+        for (Draft[] partitions : drafts.values()) {
+            for (Draft draft : partitions) {
+                if (draft != null) {
+                    draft.pages.forEach(Page::free);
+                }
+            }
+        }
+    }
+
+    private List<Block> blocks(int edge) {
+        return Objects.requireNonNull(inputs.get(edge), "the stage does not read this edge");
+    }
+
+    private Draft[] draftsOf(int edge) {
+        return Objects.requireNonNull(drafts.get(edge), "the stage does not produce this edge");
+    }
+}

@@ -1,0 +1,173 @@
+package reckon.exchange;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.protocol.Order;
+import reckon.protocol.Order.Source;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.Report;
+
+/** Gets one attempt the blocks of one edge: waits for pushes, asks the leader where the rest is, and pulls that. */
+final class Need {
+    private static final long FETCH_AGAIN_MILLIS = 400;
+    /** A source that answers but sends nothing for so long is as good as unheard. */
+    private static final long NO_BLOCKS_MILLIS = 20_000;
+
+    private static final class Pull {
+        final long begunMillis;
+        Source source;
+        long sentMillis;
+        long answeredMillis;
+
+        Pull(Source source, long now) {
+            this.source = source;
+            this.begunMillis = now;
+            this.answeredMillis = now;
+        }
+    }
+
+    final Slot slot;
+    private final long attempt;
+    private final Order.Input input;
+    private final RunContext run;
+    private final Inbox inbox;
+    private final Outputs outputs;
+    private final long begunMillis;
+    private final List<Pull> pulls = new ArrayList<>();
+    /** The producers that are being pulled, or that the leader will name a source for. */
+    private final BitSet sought = new BitSet();
+
+    private boolean patient = true;
+
+    Need(long attempt, Order.Input input, Slot slot, RunContext run, Inbox inbox, Outputs outputs) {
+        this.attempt = attempt;
+        this.input = input;
+        this.slot = slot;
+        this.run = run;
+        this.inbox = inbox;
+        this.outputs = outputs;
+        this.begunMillis = run.now();
+    }
+
+    void begin() {
+        Source source = input.source();
+        if (source != null) {
+            pull(source.producers().length == 0 ? new Source(source.address(), unsought(), new long[0]) : source);
+        }
+        askLeader();
+    }
+
+    void pull(Source source) {
+        var pull = new Pull(source, run.now());
+        if (!trim(pull)) {
+            return;
+        }
+        IntStream.of(pull.source.producers()).forEach(sought::set);
+        if (source.address().equals(run.self)) {
+            reportAbsent(outputs.serve(run.self, slot.edge, slot.partition, pull.source));
+        } else {
+            pulls.add(pull);
+            fetch(pull);
+        }
+    }
+
+    private void fetch(Pull pull) {
+        pull.sentMillis = run.now();
+        run.effects.send(
+                pull.source.address(),
+                new PeerMessage.Fetch(run.name, run.self, attempt, slot.edge, slot.partition, pull.source));
+    }
+
+    /** Leaves out what has arrived, and returns whether anything is left. */
+    private boolean trim(Pull pull) {
+        pull.source = pull.source.only(this::lacks);
+        return pull.source.producers().length > 0;
+    }
+
+    private boolean lacks(int producer) {
+        return slot.get(producer) == null;
+    }
+
+    void answered(PeerMessage.Fetching answer) {
+        var absent = new BitSet();
+        IntStream.of(answer.absent().producers()).forEach(absent::set);
+        boolean namesAttempts = answer.absent().attempts().length > 0;
+        for (Pull pull : pulls) {
+            if (pull.source.address().equals(answer.from())) {
+                pull.answeredMillis = run.now();
+                if (!absent.isEmpty() && namesAttempts == (pull.source.attempts().length > 0)) {
+                    IntPredicate isAbsent = absent::get;
+                    reportAbsent(pull.source.only(isAbsent));
+                    pull.source = pull.source.only(isAbsent.negate());
+                }
+            }
+        }
+    }
+
+    private void reportAbsent(Source absent) {
+        Source lacked = absent.only(this::lacks);
+        report(lacked.producers(), lacked);
+    }
+
+    private void report(int[] producers, @Nullable Source absent) {
+        if (producers.length > 0) {
+            IntStream.of(producers).forEach(sought::set);
+            run.session.report(new Report.Missing(run.name, attempt, slot.edge, producers, absent));
+        }
+    }
+
+    private void askLeader() {
+        patient &= run.now() - Math.max(begunMillis, slot.arrivalMillis) < input.patienceMillis();
+        if (!patient && !slot.isComplete()) {
+            report(unsought(), null);
+        }
+    }
+
+    private int[] unsought() {
+        return IntStream.range(slot.firstProducer, slot.firstProducer + slot.producers)
+                .filter(producer -> lacks(producer) && !sought.get(producer))
+                .toArray();
+    }
+
+    void tick() {
+        for (Pull pull : List.copyOf(pulls)) {
+            String address = pull.source.address();
+            long pieceMillis = Math.max(pull.begunMillis, inbox.pieceMillis(address));
+            if (!trim(pull)) {
+                pulls.remove(pull);
+            } else if (run.now() - Math.max(pull.answeredMillis, pieceMillis) > run.peerSilenceMillis()
+                    || run.now() - pieceMillis > NO_BLOCKS_MILLIS) {
+                if (pull.source.attempts().length > 0) {
+                    run.session.report(new Report.Unheard(run.name, attempt, address));
+                }
+                abandon(pull);
+            } else if (run.now() - pull.sentMillis >= FETCH_AGAIN_MILLIS) {
+                fetch(pull);
+            }
+        }
+        askLeader();
+    }
+
+    private void abandon(Pull pull) {
+        pulls.remove(pull);
+        IntStream.of(pull.source.producers()).forEach(sought::clear);
+    }
+
+    void avoid(List<String> addresses) {
+        List.copyOf(pulls).stream()
+                .filter(pull -> addresses.contains(pull.source.address()))
+                .forEach(this::abandon);
+        askLeader();
+    }
+
+    /** The leader may not know what it was asked, or blocks that had arrived are gone. */
+    void askAgain() {
+        sought.clear();
+        pulls.forEach(pull -> IntStream.of(pull.source.producers()).forEach(sought::set));
+        askLeader();
+    }
+}

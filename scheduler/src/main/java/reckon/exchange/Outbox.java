@@ -1,0 +1,242 @@
+package reckon.exchange;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.PeerMessage.Piece;
+import reckon.protocol.PeerMessage.Purpose;
+
+/**
+ * Delivers blocks, merged by destination, with a bound on what is under way. Nothing is sent again on a time-out, which
+ * would feed a congestion. A quiet link gets an empty message, and its ack shows whether earlier ones were lost.
+ */
+final class Outbox {
+    private static final int MESSAGE_BYTES = 1 << 20;
+    private static final int MESSAGE_PIECES = 1024;
+    private static final int MESSAGES_A_LINK = 2;
+    private static final long WINDOW_BYTES = 8 << 20;
+    /** Quiet links may hold so much outside the window, so that a paused worker does not stop the others' blocks. */
+    private static final long QUIET_BYTES = 24 << 20;
+
+    private static final long PROBE_MILLIS = 400;
+    private static final long BACK_OFF_MILLIS = 50;
+    private static final long GIVE_UP_MILLIS = 30_000;
+
+    private record Key(Block block, Purpose purpose) {}
+
+    private static final class Transfer {
+        final Key key;
+        Runnable onDelivery;
+        int nextPage;
+
+        Transfer(Key key, Runnable onDelivery) {
+            this.key = key;
+            this.onDelivery = onDelivery;
+        }
+    }
+
+    /** @param completed the transfers whose last piece it has */
+    private record Flight(long sequence, long bytes, List<Transfer> completed) {}
+
+    private static final class Link {
+        final String address;
+        /** Queued or under way, in the order of sending. */
+        final Map<Key, Transfer> transfers = new LinkedHashMap<>(4);
+
+        final Deque<Transfer> queue = new ArrayDeque<>(2);
+        final Deque<Flight> flights = new ArrayDeque<>(2);
+        long flightBytes;
+        boolean quiet;
+        boolean inTurn;
+        long storedMillis;
+        long sentMillis;
+        long resumeMillis;
+
+        Link(String address, long now) {
+            this.address = address;
+            this.storedMillis = now;
+        }
+    }
+
+    private final RunContext run;
+    private final Map<String, Link> links = new LinkedHashMap<>();
+    private final Deque<Link> turns = new ArrayDeque<>();
+    private long lastSequence;
+    private long flightBytes;
+    private long quietBytes;
+
+    Outbox(RunContext run) {
+        this.run = run;
+        // A worker that restarts at the same address must not take the acks of its last life for its own.
+        this.lastSequence = run.session.id() << 32;
+    }
+
+    /** Queues a block, unless it is on its way already. Nothing leaves before {@link #flush}. */
+    void send(String address, Block block, Purpose purpose, Runnable onDelivery) {
+        Link link = links.computeIfAbsent(address, _ -> new Link(address, run.now()));
+        var key = new Key(block, purpose);
+        Transfer known = link.transfers.get(key);
+        if (known == null) {
+            var transfer = new Transfer(key, onDelivery);
+            block.retain();
+            link.transfers.put(key, transfer);
+            link.queue.add(transfer);
+            awaitTurn(link);
+        } else if (purpose == Purpose.REPLICA) {
+            known.onDelivery = onDelivery;
+        }
+    }
+
+    void flush() {
+        while (!turns.isEmpty() && flightBytes - Math.min(quietBytes, QUIET_BYTES) < WINDOW_BYTES) {
+            Link link = turns.remove();
+            link.inTurn = false;
+            if (canSend(link)) {
+                sendNext(link);
+                awaitTurn(link);
+            }
+        }
+    }
+
+    private boolean canSend(Link link) {
+        return !link.queue.isEmpty() && link.flights.size() < MESSAGES_A_LINK && link.resumeMillis <= run.now();
+    }
+
+    private void awaitTurn(Link link) {
+        if (!link.inTurn && canSend(link)) {
+            link.inTurn = true;
+            turns.add(link);
+        }
+    }
+
+    private void sendNext(Link link) {
+        List<Piece> pieces = new ArrayList<>(2);
+        List<Page> pages = new ArrayList<>(2);
+        List<Transfer> completed = new ArrayList<>(2);
+        long bytes = 0;
+        while (!link.queue.isEmpty() && bytes < MESSAGE_BYTES && pieces.size() < MESSAGE_PIECES) {
+            Transfer transfer = link.queue.element();
+            Block block = transfer.key.block();
+            int first = transfer.nextPage;
+            while (transfer.nextPage < block.pages.size() && bytes < MESSAGE_BYTES) {
+                pages.add(block.pages.get(transfer.nextPage++));
+                bytes += pages.getLast().bytes();
+            }
+            pieces.add(block.piece(transfer.key.purpose(), first, transfer.nextPage - first));
+            if (transfer.nextPage == block.pages.size()) {
+                completed.add(link.queue.remove());
+            }
+        }
+        launch(link, new Flight(++lastSequence, bytes, completed), pieces, pages);
+    }
+
+    private void launch(Link link, Flight flight, List<Piece> pieces, List<Page> pages) {
+        link.flights.add(flight);
+        link.sentMillis = run.now();
+        addFlightBytes(link, flight.bytes());
+        run.effects.sendBlocks(
+                link.address, new PeerMessage.Blocks(run.name, run.self, flight.sequence(), pieces), pages);
+    }
+
+    private void addFlightBytes(Link link, long bytes) {
+        link.flightBytes += bytes;
+        flightBytes += bytes;
+        quietBytes += link.quiet ? bytes : 0;
+    }
+
+    private void setQuiet(Link link, boolean quiet) {
+        quietBytes += Boolean.compare(quiet, link.quiet) * link.flightBytes;
+        link.quiet = quiet;
+    }
+
+    void acknowledged(PeerMessage.Ack ack) {
+        Link link = links.get(ack.from());
+        if (link == null
+                || link.flights.isEmpty()
+                || ack.sequence() < link.flights.element().sequence()) {
+            return;
+        }
+        setQuiet(link, false);
+        if (!ack.stored() || ack.sequence() != link.flights.element().sequence()) {
+            rewind(link);
+            return;
+        }
+        Flight flight = link.flights.remove();
+        addFlightBytes(link, -flight.bytes());
+        link.storedMillis = run.now();
+        for (Transfer transfer : flight.completed()) {
+            link.transfers.remove(transfer.key);
+            transfer.onDelivery.run();
+            transfer.key.block().release();
+        }
+        if (link.transfers.isEmpty()) {
+            drop(link.address);
+        } else {
+            awaitTurn(link);
+        }
+    }
+
+    /** Messages to the address may have been lost. */
+    void disconnected(String address) {
+        Link link = links.get(address);
+        if (link != null) {
+            rewind(link);
+        }
+    }
+
+    /** Starts every undelivered block again. The receiver drops those that it has. */
+    private void rewind(Link link) {
+        addFlightBytes(link, -link.flightBytes);
+        link.flights.clear();
+        link.queue.clear();
+        link.resumeMillis = run.now() + Math.clamp(run.now() - link.storedMillis, BACK_OFF_MILLIS, PROBE_MILLIS);
+        for (Transfer transfer : List.copyOf(link.transfers.values())) {
+            if (transfer.key.block().isDamaged()) {
+                link.transfers.remove(transfer.key);
+                transfer.key.block().release();
+            } else {
+                transfer.nextPage = 0;
+                link.queue.add(transfer);
+            }
+        }
+    }
+
+    void tick() {
+        for (Link link : List.copyOf(links.values())) {
+            if (link.transfers.isEmpty() || quietMillis(link.address) > GIVE_UP_MILLIS) {
+                drop(link.address);
+            } else if (link.flights.isEmpty()) {
+                // It waits for the window, not for its receiver.
+                link.storedMillis = link.inTurn ? run.now() : link.storedMillis;
+                awaitTurn(link);
+            } else if (run.now() - Math.max(link.sentMillis, link.storedMillis) > PROBE_MILLIS) {
+                setQuiet(link, true);
+                launch(link, new Flight(++lastSequence, 0, List.of()), List.of(), List.of());
+            }
+        }
+    }
+
+    /** For how long the address has had blocks to take, and has not taken any. */
+    long quietMillis(String address) {
+        Link link = links.get(address);
+        return link == null ? 0 : run.now() - link.storedMillis;
+    }
+
+    /** Gives up what is on its way to the address. Whoever needs it will fetch it. */
+    void drop(String address) {
+        Link link = links.remove(address);
+        if (link != null) {
+            addFlightBytes(link, -link.flightBytes);
+            link.transfers.keySet().forEach(key -> key.block().release());
+            link.queue.clear();
+        }
+    }
+
+    void close() {
+        List.copyOf(links.keySet()).forEach(this::drop);
+    }
+}

@@ -1,0 +1,195 @@
+package reckon.exchange;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.PeerMessage.Purpose;
+import reckon.protocol.Report;
+import reckon.protocol.Result;
+import reckon.protocol.RunShape.Peer;
+
+/**
+ * Reports an attempt as finished once its durable blocks are synced on another machine, and syncs those of others.
+ * Where there is no other machine they are synced here.
+ */
+final class Replication {
+    private static final int MOST_BACKUPS = 3;
+    private static final long SEAL_AGAIN_MILLIS = 400;
+    private static final long LONGEST_SYNC_MILLIS = 20_000;
+
+    private static final class Copy {
+        final Result result;
+        final Output output;
+        final List<String> tried = new ArrayList<>();
+        int undelivered;
+        long deliveredMillis;
+        long sealMillis;
+
+        Copy(Result result, Output output) {
+            this.result = result;
+            this.output = output;
+        }
+
+        String backup() {
+            return tried.getLast();
+        }
+    }
+
+    private final RunContext run;
+    private final Outbox outbox;
+    private final Outputs outputs;
+    private final Map<Long, Copy> copies = new LinkedHashMap<>();
+    /** For each attempt whose blocks are being synced here, who waits for that. */
+    private final Map<Long, String> syncing = new HashMap<>();
+
+    Replication(RunContext run, Outbox outbox, Outputs outputs) {
+        this.run = run;
+        this.outbox = outbox;
+        this.outputs = outputs;
+    }
+
+    void begin(Result result, Output output) {
+        var copy = new Copy(result, output);
+        if (output.durableBlocks(result.stage()).isEmpty()) {
+            finish(copy, null);
+        } else {
+            copies.put(result.attempt(), copy);
+            tryNextBackup(copy);
+        }
+    }
+
+    private void tryNextBackup(Copy copy) {
+        String backup = nextBackup(copy);
+        if (backup == null || copy.tried.size() == MOST_BACKUPS) {
+            cancel(copy.result.attempt());
+            String cause = "Could not sync durable blocks on " + String.join(" or ", copy.tried);
+            run.session.report(new Report.Failed(run.name, copy.result.attempt(), Kind.TRANSIENT, cause));
+            return;
+        }
+        copy.tried.add(backup);
+        copy.deliveredMillis = run.now();
+        List<Block> blocks = backup.equals(run.self) ? List.of() : copy.output.durableBlocks(copy.result.stage());
+        copy.undelivered = blocks.size();
+        blocks.forEach(block -> outbox.send(backup, block, Purpose.REPLICA, () -> delivered(copy, backup)));
+        if (blocks.isEmpty()) {
+            askToSeal(copy);
+        }
+    }
+
+    private @Nullable String nextBackup(Copy copy) {
+        List<Peer> roster = run.shape().roster();
+        int start = Math.floorMod(Result.term(copy.result.task(), copy.result.stage()), roster.size());
+        boolean hasOtherMachine = false;
+        for (int step = 0; step < roster.size(); step++) {
+            Peer peer = roster.get((start + step) % roster.size());
+            if (!peer.machine().equals(run.session.worker.machine())
+                    && !peer.address().equals(run.self)
+                    && !run.avoided.contains(peer.address())) {
+                hasOtherMachine = true;
+                if (!copy.tried.contains(peer.address())) {
+                    return peer.address();
+                }
+            }
+        }
+        return hasOtherMachine || copy.tried.contains(run.self) ? null : run.self;
+    }
+
+    private void delivered(Copy copy, String backup) {
+        if (copy.equals(copies.get(copy.result.attempt())) && copy.backup().equals(backup)) {
+            copy.deliveredMillis = run.now();
+            if (--copy.undelivered == 0) {
+                askToSeal(copy);
+            }
+        }
+    }
+
+    private void askToSeal(Copy copy) {
+        copy.sealMillis = run.now();
+        var seal = new PeerMessage.Seal(run.name, run.self, copy.result);
+        if (copy.backup().equals(run.self)) {
+            seal(seal);
+        } else {
+            run.effects.send(copy.backup(), seal);
+        }
+    }
+
+    void seal(PeerMessage.Seal seal) {
+        long attempt = seal.result().attempt();
+        Output output = outputs.of(attempt);
+        if (output.counts || !output.hasAllDurableBlocks(seal.result().stage())) {
+            answer(seal.from(), attempt, output.counts);
+        } else if (syncing.put(attempt, seal.from()) == null) {
+            output.result = seal.result();
+            List<Page> pages = output.durableBlocks(seal.result().stage()).stream()
+                    .flatMap(block -> block.pages.stream())
+                    .toList();
+            run.effects.sync(run.name, attempt, pages);
+        }
+    }
+
+    void synced(long attempt, boolean synced) {
+        String asker = syncing.remove(attempt);
+        if (asker != null) {
+            outputs.of(attempt).counts |= synced && !asker.equals(run.self);
+            answer(asker, attempt, synced);
+        }
+    }
+
+    private void answer(String asker, long attempt, boolean synced) {
+        var sealed = new PeerMessage.Sealed(run.name, run.self, attempt, synced);
+        if (asker.equals(run.self)) {
+            sealed(sealed);
+        } else {
+            run.effects.send(asker, sealed);
+        }
+    }
+
+    void sealed(PeerMessage.Sealed sealed) {
+        Copy copy = copies.get(sealed.attempt());
+        if (copy == null || !copy.backup().equals(sealed.from())) {
+            return;
+        }
+        if (sealed.synced()) {
+            copies.remove(sealed.attempt());
+            finish(copy, sealed.from().equals(run.self) ? null : sealed.from());
+        } else {
+            tryNextBackup(copy);
+        }
+    }
+
+    private void finish(Copy copy, @Nullable String replica) {
+        copy.output.counts = true;
+        run.session.report(new Report.Finished(run.name, copy.result, replica));
+    }
+
+    void tick() {
+        for (Copy copy : List.copyOf(copies.values())) {
+            boolean isQuiet = outbox.quietMillis(copy.backup()) > run.peerSilenceMillis();
+            boolean isStuck = outbox.quietMillis(copy.backup()) == 0 || copy.undelivered == 0;
+            if ((run.avoided.contains(copy.backup()) && !copy.backup().equals(run.self))
+                    || (copy.undelivered > 0 && isQuiet)
+                    || (isStuck && run.now() - copy.deliveredMillis > LONGEST_SYNC_MILLIS)) {
+                tryNextBackup(copy);
+            } else if (copy.undelivered == 0 && run.now() - copy.sealMillis > SEAL_AGAIN_MILLIS) {
+                askToSeal(copy);
+            }
+        }
+    }
+
+    void cancel(long attempt) {
+        if (copies.remove(attempt) != null) {
+            outputs.drop(attempt);
+        }
+    }
+
+    List<Report.Active> active() {
+        return copies.values().stream()
+                .map(copy -> new Report.Active(copy.result.attempt(), copy.result.stage(), copy.result.task(), true))
+                .toList();
+    }
+}

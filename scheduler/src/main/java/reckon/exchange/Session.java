@@ -1,0 +1,115 @@
+package reckon.exchange;
+
+import java.util.List;
+import java.util.function.Supplier;
+import reckon.protocol.Message;
+import reckon.protocol.Report;
+import reckon.protocol.WorkerInfo;
+
+/** Finds the leader and keeps a session with it. It also keeps the worker's time. */
+final class Session {
+    /** A longer step of the clock means that this worker was paused, which says nothing about the others. */
+    private static final long LONGEST_STEP_MILLIS = 3L * WorkerCore.TICK_MILLIS;
+
+    private static final int QUIET_HEARTBEATS = 3;
+    /** Heartbeats then stop, so that a leader which hears this worker but is not heard gives it up. */
+    private static final int SILENT_HEARTBEATS = 12;
+    /** Terms start again in a recovered ledger. An old leader can waste work, but the ledger refuses its commits. */
+    private static final long FORGET_TERM_MILLIS = 30_000;
+
+    final WorkerInfo worker;
+    private final List<String> coordinators;
+    private final WorkerEffects effects;
+    private long clockMillis;
+    private long now;
+    private int heartbeatMillis = 100;
+
+    private boolean open;
+    private String leader = "";
+    private long term = -1;
+    private long id;
+    private long sent;
+    private long received;
+    private long heardMillis;
+    private long nextBeatMillis;
+
+    Session(WorkerInfo worker, List<String> coordinators, WorkerEffects effects, long clockMillis) {
+        this.worker = worker;
+        this.coordinators = coordinators;
+        this.effects = effects;
+        this.clockMillis = clockMillis;
+    }
+
+    void setClock(long millis) {
+        now += Math.min(millis - clockMillis, LONGEST_STEP_MILLIS);
+        clockMillis = millis;
+    }
+
+    /** Returns whether a new session has opened, whose first report has to be the inventory. */
+    boolean accept(Message.Invite invite) {
+        boolean isNewer = invite.term() > term || (invite.term() == term && invite.session() >= (open ? id + 1 : id));
+        if (!isNewer && (open || now - heardMillis < FORGET_TERM_MILLIS)) {
+            return false;
+        }
+        open = true;
+        leader = invite.leader();
+        term = invite.term();
+        id = invite.session();
+        sent = 0;
+        received = 0;
+        heardMillis = now;
+        return true;
+    }
+
+    /** Returns whether the order is the next one of this session. */
+    boolean accept(Message.FromLeader message) {
+        if (!open || message.term() != term || message.session() != id) {
+            return false;
+        }
+        open = message.sequence() == received++;
+        heardMillis = now;
+        return open;
+    }
+
+    /** Dropped without a session; the next inventory makes up for it. */
+    void report(Report report) {
+        if (open) {
+            effects.send(leader, new Message.FromWorker(worker.address(), term, id, sent++, report));
+        }
+    }
+
+    void disconnected(String address) {
+        open &= !address.equals(leader);
+    }
+
+    void tick(Supplier<Report.Heartbeat> heartbeat) {
+        if (now < nextBeatMillis) {
+            return;
+        }
+        nextBeatMillis = now + heartbeatMillis - WorkerCore.TICK_MILLIS / 2;
+        long silentMillis = now - heardMillis;
+        open &= silentMillis < (long) SILENT_HEARTBEATS * heartbeatMillis;
+        report(heartbeat.get());
+        if (!open || silentMillis > (long) QUIET_HEARTBEATS * heartbeatMillis) {
+            coordinators.stream()
+                    .filter(coordinator -> !open || !coordinator.equals(leader))
+                    .forEach(coordinator -> effects.send(coordinator, new Message.Knock(worker.address())));
+        }
+    }
+
+    void setHeartbeatMillis(int millis) {
+        heartbeatMillis = millis;
+    }
+
+    int heartbeatMillis() {
+        return heartbeatMillis;
+    }
+
+    long id() {
+        return id;
+    }
+
+    long now() {
+        return now;
+    }
+}

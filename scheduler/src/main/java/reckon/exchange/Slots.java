@@ -1,0 +1,45 @@
+package reckon.exchange;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The jobs of all runs that wait for a slot or have one. */
+final class Slots {
+    private final int count;
+    private final WorkerEffects effects;
+    private final NavigableMap<Job, WorkerRun> ready = new TreeMap<>(
+            Comparator.<Job>comparingInt(job -> job.assign.priority()).thenComparingLong(Job::attempt));
+    private final Map<Job, WorkerRun> executing = new HashMap<>();
+
+    Slots(int count, WorkerEffects effects) {
+        this.count = count;
+        this.effects = effects;
+    }
+
+    void add(Job job, WorkerRun run) {
+        ready.put(job, run);
+    }
+
+    /** Has no effect on a job that is executing. */
+    void remove(Job job) {
+        ready.remove(job);
+    }
+
+    /** Frees the slot of a job that has returned. */
+    WorkerRun returned(Job job) {
+        return Objects.requireNonNull(executing.remove(job));
+    }
+
+    void fill() {
+        while (executing.size() < count && !ready.isEmpty()) {
+            Map.Entry<Job, WorkerRun> next = ready.pollFirstEntry();
+            executing.put(next.getKey(), next.getValue());
+            effects.execute(next.getKey());
+            next.getValue().started(next.getKey());
+        }
+    }
+}

@@ -1,0 +1,223 @@
+package reckon.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.RelayTree;
+import reckon.protocol.Report;
+import reckon.protocol.WorkerInfo;
+
+/**
+ * All of a worker's decisions. Every method is called on one thread, with the time in milliseconds from a clock that
+ * never goes back, and none blocks; that thread also makes the heartbeats, so it must do no I/O and run no task.
+ */
+public final class WorkerCore {
+    /** How often {@link #tick} is to be called. Only heartbeats and time-outs wait for it. */
+    public static final int TICK_MILLIS = 50;
+
+    private static final long PLAN_PATIENCE_MILLIS = 1_000;
+    private static final int REMEMBERED_ENDS = 1_000;
+
+    /** Orders that overtook their run's plan. */
+    private static final class Early {
+        final List<Order.InRun> orders = new ArrayList<>();
+        long askedMillis;
+
+        Early(long now) {
+            askedMillis = now;
+        }
+    }
+
+    private final WorkerEffects effects;
+    private final Session session;
+    private final Slots slots;
+    private final Map<String, WorkerRun> runs = new LinkedHashMap<>();
+    private final Map<String, Early> early = new LinkedHashMap<>();
+    /** A plan that is relayed late must not bring these back. */
+    private final SequencedSet<String> ended = new LinkedHashSet<>();
+
+    public WorkerCore(WorkerInfo worker, List<String> coordinators, long nowMillis, WorkerEffects effects) {
+        this.effects = effects;
+        this.session = new Session(worker, coordinators, effects, nowMillis);
+        this.slots = new Slots(worker.slots(), effects);
+    }
+
+    /** @param pages the payloads of {@link PeerMessage.Blocks}, stored; the core owns them from now on */
+    public void receive(Message message, List<Page> pages, long nowMillis) {
+        session.setClock(nowMillis);
+        switch (message) {
+            case Message.Knock _, Message.FromWorker _ -> {}
+            case Message.Invite invite -> {
+                if (session.accept(invite)) {
+                    openSession();
+                }
+            }
+            case Message.FromLeader fromLeader -> {
+                if (session.accept(fromLeader)) {
+                    obey(fromLeader.order());
+                }
+            }
+            case Message.Relay relay -> relay(relay);
+            case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
+        }
+        slots.fill();
+    }
+
+    /** In place of {@link #receive}, for blocks whose pages could not be stored. */
+    public void couldNotStore(PeerMessage.Blocks blocks, ReckonException failure, long nowMillis) {
+        session.setClock(nowMillis);
+        refuse(blocks);
+        WorkerRun run = runs.get(blocks.run());
+        if (run != null) {
+            // Whatever is wrong with the disk, this worker cannot be a home.
+            run.diskFull(failure.getMessage());
+        }
+    }
+
+    public void finished(Job job, TaskReport report, long taskMillis, long nowMillis) {
+        session.setClock(nowMillis);
+        WorkerRun run = slots.returned(job);
+        run.finished(job, report, taskMillis);
+        returnedTo(run);
+    }
+
+    public void failed(Job job, ReckonException.Kind kind, String cause, long nowMillis) {
+        session.setClock(nowMillis);
+        WorkerRun run = slots.returned(job);
+        run.failed(job, kind, cause);
+        returnedTo(run);
+    }
+
+    public void synced(String runName, long attempt, boolean synced, long nowMillis) {
+        session.setClock(nowMillis);
+        WorkerRun run = runs.get(runName);
+        if (run != null) {
+            run.synced(attempt, synced);
+        }
+    }
+
+    /** Messages to this address may have been lost. */
+    public void disconnected(String address, long nowMillis) {
+        session.setClock(nowMillis);
+        session.disconnected(address);
+        runs.values().forEach(run -> run.disconnected(address));
+    }
+
+    public void tick(long nowMillis) {
+        session.setClock(nowMillis);
+        session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
+        runs.values().forEach(WorkerRun::tick);
+        early.forEach((name, waiting) -> {
+            if (session.now() - waiting.askedMillis > PLAN_PATIENCE_MILLIS) {
+                waiting.askedMillis = session.now();
+                session.report(new Report.NeedPlan(name));
+            }
+        });
+        slots.fill();
+    }
+
+    /** Cancels every job and frees every page. */
+    public void close() {
+        List.copyOf(runs.keySet()).forEach(this::end);
+    }
+
+    private void openSession() {
+        early.clear();
+        session.report(new Report.Inventory(
+                session.worker, runs.values().stream().map(WorkerRun::holding).toList()));
+        runs.values().forEach(WorkerRun::sessionOpened);
+    }
+
+    private void obey(Order order) {
+        switch (order) {
+            case Order.Pulse pulse -> session.setHeartbeatMillis(pulse.heartbeatMillis());
+            case Order.Begin begin -> begin(begin);
+            case Order.End end -> end(end.run());
+            case Order.InRun inRun -> {
+                WorkerRun run = runs.get(inRun.run());
+                if (run != null) {
+                    run.obey(inRun);
+                } else {
+                    early.computeIfAbsent(inRun.run(), _ -> new Early(session.now()))
+                            .orders
+                            .add(inRun);
+                }
+            }
+        }
+    }
+
+    private void relay(Message.Relay relay) {
+        String name = relay.begin().shape().run();
+        if (runs.containsKey(name) || ended.contains(name)) {
+            return;
+        }
+        int place = relay.begin().shape().placeOf(session.worker.address());
+        if (place >= 0) {
+            new RelayTree(relay.begin().shape().roster(), 0)
+                    .below(place, Set.of())
+                    .forEach(child -> effects.send(child, relay));
+        }
+        begin(relay.begin());
+    }
+
+    private void begin(Order.Begin begin) {
+        String name = begin.shape().run();
+        WorkerRun known = runs.get(name);
+        if (known != null) {
+            known.context.reshape(begin.shape());
+            return;
+        }
+        ended.remove(name);
+        var run = new WorkerRun(new RunContext(begin.shape(), session, effects), slots);
+        runs.put(name, run);
+        effects.begin(begin);
+        Early waiting = early.remove(name);
+        if (waiting != null) {
+            waiting.orders.forEach(run::obey);
+        }
+    }
+
+    private void end(String name) {
+        early.remove(name);
+        ended.add(name);
+        if (ended.size() > REMEMBERED_ENDS) {
+            ended.removeFirst();
+        }
+        WorkerRun run = runs.remove(name);
+        if (run != null) {
+            run.end();
+            returnedTo(run);
+        }
+    }
+
+    private void returnedTo(WorkerRun run) {
+        if (!runs.containsKey(run.context.name) && !run.hasAttempts()) {
+            effects.end(run.context.name);
+        }
+        slots.fill();
+    }
+
+    private void receiveFromPeer(PeerMessage message, List<Page> pages) {
+        WorkerRun run = runs.get(message.run());
+        if (run != null) {
+            run.receive(message, pages);
+        } else if (message instanceof PeerMessage.Blocks blocks) {
+            pages.forEach(Page::free);
+            refuse(blocks);
+        }
+    }
+
+    private void refuse(PeerMessage.Blocks blocks) {
+        effects.send(
+                blocks.from(), new PeerMessage.Ack(blocks.run(), session.worker.address(), blocks.sequence(), false));
+    }
+}

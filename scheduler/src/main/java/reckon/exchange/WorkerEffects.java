@@ -1,0 +1,26 @@
+package reckon.exchange;
+
+import java.util.List;
+import reckon.protocol.Message;
+import reckon.protocol.Order;
+import reckon.protocol.PeerMessage;
+
+/** What a {@link WorkerCore} asks of its host. None of these may block, or call the core before returning. */
+public interface WorkerEffects {
+    /** Best effort, in order. */
+    void send(String address, Message message);
+
+    /** Best effort, in order. If a page cannot be read, the message is dropped. */
+    void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages);
+
+    void begin(Order.Begin begin);
+
+    /** To be answered with {@link WorkerCore#finished} or {@link WorkerCore#failed}, even if it is cancelled. */
+    void execute(Job job);
+
+    /** Puts pages on the disk for good, and answers with {@link WorkerCore#synced}. */
+    void sync(String run, long attempt, List<Page> pages);
+
+    /** The run has ended, and none of its jobs is executing. */
+    void end(String run);
+}

@@ -1,0 +1,219 @@
+package reckon.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
+import reckon.protocol.Order;
+import reckon.protocol.PeerMessage;
+import reckon.protocol.PeerMessage.Purpose;
+import reckon.protocol.Report;
+
+/** One run on one worker: hands each event to the part that deals with it. */
+final class WorkerRun {
+    final RunContext context;
+    private final Slots slots;
+    private final Inbox inbox;
+    private final Outbox outbox;
+    private final Outputs outputs;
+    private final Replication replication;
+    private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
+    private boolean hasReportedDiskFull;
+
+    WorkerRun(RunContext context, Slots slots) {
+        this.context = context;
+        this.slots = slots;
+        inbox = new Inbox(context);
+        outbox = new Outbox(context);
+        outputs = new Outputs(context, inbox, outbox);
+        replication = new Replication(context, outbox, outputs);
+    }
+
+    void obey(Order.InRun order) {
+        switch (order) {
+            case Order.SendShape _ -> context.session.report(new Report.Shape(context.name, context.shape()));
+            case Order.Avoid avoid -> {
+                List<String> added = context.avoid(avoid.addresses());
+                added.forEach(outbox::drop);
+                eachNeed(need -> need.avoid(added));
+                replication.tick();
+            }
+            case Order.Assign assign -> {
+                var attempt = new Gathering(assign, context, inbox, outputs, job -> slots.add(job, this));
+                attempts.put(assign.attempt(), attempt);
+                attempt.begin();
+            }
+            case Order.Located located ->
+                withNeed(
+                        located.attempt(),
+                        located.edge(),
+                        need -> located.sources().forEach(need::pull));
+            case Order.Cancel cancel -> cancel(cancel.attempt());
+            case Order.Release release ->
+                release.edges().forEach(edge -> {
+                    inbox.release(edge);
+                    outputs.release(edge);
+                });
+        }
+        outbox.flush();
+    }
+
+    void receive(PeerMessage message, List<Page> pages) {
+        switch (message) {
+            case PeerMessage.Blocks blocks -> {
+                boolean stored = inbox.assemble(blocks, pages, this::arrived);
+                reply(blocks, new PeerMessage.Ack(context.name, context.self, blocks.sequence(), stored));
+            }
+            case PeerMessage.Ack ack -> outbox.acknowledged(ack);
+            case PeerMessage.Fetch fetch -> {
+                Order.Source absent = outputs.serve(fetch.from(), fetch.edge(), fetch.partition(), fetch.wanted());
+                reply(
+                        fetch,
+                        new PeerMessage.Fetching(context.name, context.self, fetch.consumer(), fetch.edge(), absent));
+            }
+            case PeerMessage.Fetching answer ->
+                withNeed(answer.consumer(), answer.edge(), need -> need.answered(answer));
+            case PeerMessage.Seal seal -> replication.seal(seal);
+            case PeerMessage.Sealed sealed -> replication.sealed(sealed);
+        }
+        outbox.flush();
+    }
+
+    private void reply(PeerMessage question, PeerMessage answer) {
+        context.effects.send(question.from(), answer);
+    }
+
+    private void arrived(Purpose purpose, Block block) {
+        switch (purpose) {
+            case INBOX -> inbox.offer(block);
+            case RELAY -> {
+                inbox.offer(block);
+                outputs.relay(block);
+            }
+            case REPLICA -> outputs.of(block.attempt).put(block.retain());
+        }
+    }
+
+    void started(Job job) {
+        attemptOf(job).started = true;
+        context.session.report(new Report.Started(context.name, job.attempt(), job.inputBytes()));
+    }
+
+    void finished(Job job, TaskReport report, long millis) {
+        if (!job.isCancelled()) {
+            Output output = job.complete(report, millis);
+            outputs.add(job.attempt(), output);
+            replication.begin(Objects.requireNonNull(output.result), output);
+            if (job.assign.push()) {
+                outputs.push(job.stage(), output);
+            }
+            outbox.flush();
+        }
+        close(attemptOf(job), !job.isCancelled());
+    }
+
+    void failed(Job job, ReckonException.Kind kind, String cause) {
+        Gathering attempt = attemptOf(job);
+        // Whatever the task made of an input that could not be read, another attempt can fetch it again.
+        boolean wasDamaged = attempt.dropDamaged();
+        if (!job.isCancelled()) {
+            context.session.report(new Report.Failed(
+                    context.name, job.attempt(), wasDamaged ? ReckonException.Kind.TRANSIENT : kind, cause));
+        }
+        close(attempt, false);
+        if (wasDamaged) {
+            eachNeed(Need::askAgain);
+        }
+    }
+
+    private void cancel(long id) {
+        replication.cancel(id);
+        Gathering attempt = attempts.get(id);
+        if (attempt == null) {
+            return;
+        }
+        if (attempt.job != null) {
+            attempt.job.cancel();
+            slots.remove(attempt.job);
+        }
+        if (!attempt.started) {
+            close(attempt, false);
+        }
+    }
+
+    private void close(Gathering attempt, boolean finished) {
+        attempts.remove(attempt.assign.attempt());
+        attempt.close(finished);
+    }
+
+    void synced(long attempt, boolean synced) {
+        replication.synced(attempt, synced);
+        outbox.flush();
+    }
+
+    void diskFull(String cause) {
+        if (!hasReportedDiskFull) {
+            hasReportedDiskFull = true;
+            context.session.report(new Report.DiskFull(context.name, cause));
+        }
+    }
+
+    void disconnected(String address) {
+        outbox.disconnected(address);
+        outbox.flush();
+    }
+
+    void tick() {
+        outbox.tick();
+        eachNeed(Need::tick);
+        replication.tick();
+        outbox.flush();
+    }
+
+    Report.Holding holding() {
+        List<Report.Active> active = new ArrayList<>(replication.active());
+        for (Gathering attempt : attempts.values()) {
+            if (attempt.job == null || !attempt.job.isCancelled()) {
+                Order.Assign assign = attempt.assign;
+                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started));
+            }
+        }
+        return new Report.Holding(context.name, context.shape().id(), outputs.results(), active);
+    }
+
+    void sessionOpened() {
+        hasReportedDiskFull = false;
+        eachNeed(Need::askAgain);
+    }
+
+    /** Jobs that are executing still return to it. */
+    void end() {
+        List.copyOf(attempts.keySet()).forEach(this::cancel);
+        outbox.close();
+        outputs.close();
+        inbox.close();
+    }
+
+    boolean hasAttempts() {
+        return !attempts.isEmpty();
+    }
+
+    private Gathering attemptOf(Job job) {
+        return Objects.requireNonNull(attempts.get(job.attempt()));
+    }
+
+    private void eachNeed(Consumer<Need> action) {
+        attempts.values().forEach(attempt -> attempt.needs().forEach(action));
+    }
+
+    private void withNeed(long id, int edge, Consumer<Need> action) {
+        Gathering attempt = attempts.get(id);
+        if (attempt != null) {
+            attempt.needs().stream().filter(need -> need.slot.edge == edge).forEach(action);
+        }
+    }
+}
