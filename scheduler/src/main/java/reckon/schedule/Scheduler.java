@@ -145,6 +145,12 @@ public final class Scheduler {
         going().forEach(RunDriver::copyStragglers);
     }
 
+    /** Whether the workers of a new leader have stopped arriving. */
+    public boolean hasSettled() {
+        return now - members.lastJoinMillis() >= SETTLE_MILLIS + 2L * members.heartbeatMillis()
+                || now - startMillis >= LONGEST_SETTLE_MILLIS;
+    }
+
     public List<WorkerView> workers() {
         return members.views();
     }
@@ -198,14 +204,12 @@ public final class Scheduler {
     }
 
     private void beginPending() {
-        boolean hasSettled = now - members.lastJoinMillis() >= SETTLE_MILLIS + 2L * members.heartbeatMillis()
-                || now - startMillis >= LONGEST_SETTLE_MILLIS;
         for (Pending run : List.copyOf(pending.values())) {
             String name = run.request.name();
             List<Member> holders = members.all().stream()
                     .filter(member -> member.alive && member.runs.contains(name))
                     .toList();
-            if (holders.isEmpty() && hasSettled && members.aliveCount() > 0) {
+            if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
                 begin(run.request, RunShape.of(name, members.term(), members.roster(), run.request.plan()))
                         .beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {

@@ -1,0 +1,164 @@
+package reckon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+
+/** Serves routes to those who have the token, and turns failures into status codes. */
+public final class ApiServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
+    private static final int REQUEST_BYTES = 16 << 20;
+
+    private record Reply(int status, Object body) {}
+
+    private record Refusal(String error, @Nullable String leader) {}
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final PendingPosts posts = new PendingPosts(threads);
+    private final List<Route> routes;
+    private final String token;
+    private final HttpServer server;
+
+    public ApiServer(Address address, Credentials credentials, List<Route> routes) throws IOException {
+        this.routes = routes;
+        token = credentials.token();
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        System.setProperty("sun.net.httpserver.maxReqTime", "60");
+        System.setProperty("jdk.httpserver.maxConnections", "1024");
+        if (Https.isNeeded(address)) {
+            HttpsServer secure = HttpsServer.create();
+            secure.setHttpsConfigurator(new HttpsConfigurator(Https.server(credentials)));
+            server = secure;
+        } else {
+            server = HttpServer.create();
+        }
+        try {
+            server.bind(address.resolve(), 0);
+        } catch (IOException e) {
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        server.setExecutor(threads);
+        server.createContext("/", this::serve);
+        server.start();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+        threads.shutdownNow();
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            Reply reply = reply(exchange);
+            Route.Page page = reply.body() instanceof Route.Page given
+                    ? given
+                    : new Route.Page("application/json", ApiJson.MAPPER.writeValueAsBytes(reply.body()));
+            exchange.getResponseHeaders().set("Content-Type", page.contentType());
+            exchange.getResponseHeaders().set("Cache-Control", "no-store");
+            exchange.sendResponseHeaders(reply.status(), page.content().length);
+            exchange.getResponseBody().write(page.content());
+        }
+    }
+
+    private Reply reply(HttpExchange exchange) throws IOException {
+        if (!hasToken(exchange)) {
+            exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Reckon: the password is the token\"");
+            return refuse(401, "the cluster's token is missing or wrong");
+        }
+        byte[] body = exchange.getRequestBody().readNBytes(REQUEST_BYTES + 1);
+        if (body.length > REQUEST_BYTES) {
+            return refuse(413, "a request may have at most " + (REQUEST_BYTES >> 20) + " MiB");
+        }
+        try {
+            return dispatch(exchange, new String(body, UTF_8))
+                    .map(answer -> new Reply(200, answer))
+                    .orElseGet(() -> refuse(
+                            404, "there is no " + exchange.getRequestURI().getPath()));
+        } catch (TimeoutException | InterruptedException e) {
+            return new Reply(202, Map.of("pending", true));
+        } catch (NotLeaderException e) {
+            if (e.leader() != null) {
+                String scheme = server instanceof HttpsServer ? "https://" : "http://";
+                exchange.getResponseHeaders().set("Location", scheme + e.leader() + exchange.getRequestURI());
+            }
+            return new Reply(e.leader() == null ? 503 : 307, new Refusal(String.valueOf(e.getMessage()), e.leader()));
+        } catch (ReckonException e) {
+            return refuse(e.kind() == ReckonException.Kind.USAGE ? 400 : 422, e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.error("{} failed", exchange.getRequestURI(), e);
+            return refuse(500, "internal error: " + e);
+        }
+    }
+
+    private Optional<?> dispatch(HttpExchange exchange, String body) throws TimeoutException, InterruptedException {
+        for (Route route : routes) {
+            Matcher path = route.path().matcher(exchange.getRequestURI().getRawPath());
+            if (route.method().equals(exchange.getRequestMethod()) && path.matches()) {
+                List<String> arguments = IntStream.rangeClosed(1, path.groupCount())
+                        .mapToObj(group -> decode(path.group(group)))
+                        .toList();
+                Request request = new Request(arguments, query(exchange), body);
+                return route.method().equals("POST")
+                        ? posts.handle(route, request)
+                        : route.handler().apply(request);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A browser sends the token as a password by itself, on behalf of any site. So that form can only read. */
+    private boolean hasToken(HttpExchange exchange) {
+        String header = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+        String given = "";
+        if (header.startsWith("Bearer ")) {
+            given = header.substring("Bearer ".length());
+        } else if (header.matches("Basic ([A-Za-z0-9+/]{4})*+([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?")
+                && exchange.getRequestMethod().equals("GET")) {
+            String login = new String(Base64.getDecoder().decode(header.substring("Basic ".length())), UTF_8);
+            given = login.substring(login.indexOf(':') + 1);
+        }
+        return !token.isEmpty() && MessageDigest.isEqual(given.getBytes(UTF_8), token.getBytes(UTF_8));
+    }
+
+    private static Map<String, String> query(HttpExchange exchange) {
+        Map<String, String> query = new TreeMap<>();
+        for (String pair : Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
+                .split("&")) {
+            String[] sides = pair.split("=", 2);
+            query.put(decode(sides[0]), sides.length == 2 ? decode(sides[1]) : "");
+        }
+        return query;
+    }
+
+    private static String decode(String text) {
+        return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    }
+
+    private static Reply refuse(int status, String error) {
+        return new Reply(status, new Refusal(error, null));
+    }
+}

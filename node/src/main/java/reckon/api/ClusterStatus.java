@@ -1,0 +1,35 @@
+package reckon.api;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster as its leader sees it, confirmed by a majority. */
+public record ClusterStatus(
+        List<Coordinator> coordinators, List<Worker> workers, List<RunStatus> runs, SortedMap<String, Long> series) {
+    public record Coordinator(String id, String address, boolean leader) {}
+
+    /** @param attempts those that it is running or about to run */
+    public record Worker(
+            String id,
+            String machine,
+            String address,
+            int slots,
+            long memoryBytes,
+            long pid,
+            String dir,
+            boolean alive,
+            int attempts) {}
+
+    /**
+     * One coordinator as it describes itself, with or without a majority.
+     *
+     * @param waitingFor what keeps it from voting
+     */
+    public record Self(
+            String id,
+            String address,
+            long pid,
+            String dir,
+            @Nullable String waitingFor) {}
+}

@@ -1,0 +1,45 @@
+package reckon.api;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
+
+/**
+ * A pipeline to run or explain. Only {@code sql} and {@code input} must be given, and {@code key} for a run.
+ *
+ * @param file the pipeline's name in error messages
+ * @param inputOnWorkers whether {@code input} is a folder on each worker's own disk
+ * @param deadline an instant in ISO 8601
+ * @param failureRate failures in a worker-hour
+ */
+public record PipelineRequest(
+        @Nullable String key,
+        String file,
+        String sql,
+        String input,
+        boolean inputOnWorkers,
+        SortedMap<String, String> variables,
+        String timeZone,
+        @Nullable Integer expectFiles,
+        @Nullable String deadline,
+        String plan,
+        List<String> without,
+        String edges,
+        @Nullable Double failureRate,
+        boolean allowGaps,
+        boolean again) {
+    public PipelineRequest {
+        if (sql == null || input == null) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
+        }
+        file = Objects.requireNonNullElse(file, "pipeline");
+        variables = Objects.requireNonNullElseGet(variables, TreeMap::new);
+        timeZone = Objects.requireNonNullElse(timeZone, "UTC");
+        plan = Objects.requireNonNullElse(plan, "auto");
+        without = Objects.requireNonNullElse(without, List.of());
+        edges = Objects.requireNonNullElse(edges, "auto");
+    }
+}

@@ -1,0 +1,27 @@
+package reckon.api;
+
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * One path of the API. A handler runs on a thread of its own and may block. It returns a {@link Page}, a record to send
+ * as JSON, or nothing for 404.
+ */
+public record Route(String method, Pattern path, Function<Request, Optional<?>> handler) {
+    /** A response that is not JSON. */
+    public record Page(String contentType, byte[] content) {}
+
+    /** Each {@code *} in the path stands for one segment. */
+    public static Route get(String path, Function<Request, Optional<?>> handler) {
+        return new Route("GET", pattern(path), handler);
+    }
+
+    public static Route post(String path, Function<Request, Optional<?>> handler) {
+        return new Route("POST", pattern(path), handler);
+    }
+
+    private static Pattern pattern(String path) {
+        return Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
+    }
+}

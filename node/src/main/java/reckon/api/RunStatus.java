@@ -1,0 +1,61 @@
+package reckon.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run as clients see it. docs/api.md explains the fields.
+ *
+ * @param submitted an instant in ISO 8601, as is the deadline
+ */
+public record RunStatus(
+        String key,
+        String runId,
+        String state,
+        double progress,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable String waitingFor,
+        @Nullable String error,
+        @Nullable String output,
+        String submitted,
+        @Nullable String deadline,
+        SortedMap<String, Numbers> series,
+        int rounds,
+        int logEntries,
+        @JsonUnwrapped Figures figures) {
+    public record Numbers(
+            long first, long last, @JsonProperty("new") boolean created) {}
+
+    /** The ledger and the warehouse store these as a run's summary, so fields may be added but never renamed. */
+    public record Figures(
+            double seconds,
+            int inputFiles,
+            long inputRows,
+            int waits,
+            long shuffledBytes,
+            long durableBytes,
+            int tasks,
+            int attempts,
+            double taskSeconds,
+            double redoneSeconds,
+            double speculativeSeconds) {
+        public static final Figures NONE = new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+        public Figures withSeconds(double newSeconds) {
+            return new Figures(
+                    newSeconds,
+                    inputFiles,
+                    inputRows,
+                    waits,
+                    shuffledBytes,
+                    durableBytes,
+                    tasks,
+                    attempts,
+                    taskSeconds,
+                    redoneSeconds,
+                    speculativeSeconds);
+        }
+    }
+}

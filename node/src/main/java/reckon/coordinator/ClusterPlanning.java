@@ -1,0 +1,86 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import reckon.api.PipelineRequest;
+import reckon.input.Catalog;
+import reckon.input.InputSite;
+import reckon.input.LocalSite;
+import reckon.plan.ReckonException;
+import reckon.planner.PlanOptions;
+import reckon.protocol.WorkerInfo;
+import reckon.schedule.WorkerView;
+import reckon.site.RemoteSites;
+
+/** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
+final class ClusterPlanning {
+    private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final int PLANS_AT_ONCE = 4;
+
+    private final LocalSite shared = new LocalSite();
+    private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
+    private final RemoteSites sites;
+    private final String warehouse;
+
+    ClusterPlanning(RemoteSites sites, String warehouse) {
+        this.sites = sites;
+        this.warehouse = warehouse;
+    }
+
+    <T> T with(PipelineRequest request, Instant now, SchedulerHost scheduler, Function<Planning, T> work) {
+        if (request.inputOnWorkers() && request.expectFiles() == null) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "input on the workers' disks needs --expect-files, so that a dead machine's files are never left out");
+        }
+        if (!request.input().startsWith("/") && !request.input().startsWith("s3://")) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
+        }
+        List<WorkerInfo> workers = awaitWorkers(scheduler);
+        SortedMap<String, InputSite> machines = new TreeMap<>();
+        workers.forEach(worker -> machines.putIfAbsent(worker.machine(), sites.at(worker.address())));
+        PlanOptions.Cluster cluster = new PlanOptions.Cluster(
+                machines.size(),
+                workers.size(),
+                workers.stream().mapToInt(WorkerInfo::slots).sum(),
+                workers.stream()
+                        .mapToLong(worker -> worker.memoryBytes() / worker.slots())
+                        .min()
+                        .orElseThrow());
+        turns.acquireUninterruptibly();
+        try {
+            Catalog catalog = request.inputOnWorkers()
+                    ? Catalog.onMachines(machines, shared, request.input(), warehouse)
+                    : Catalog.shared(shared, request.input(), warehouse);
+            return Planning.with(request, now, catalog, cluster, work);
+        } finally {
+            turns.release();
+        }
+    }
+
+    /** A new leader's workers arrive over a moment, and a plan made for the first few would be slow. */
+    private static List<WorkerInfo> awaitWorkers(SchedulerHost scheduler) {
+        long giveUp = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
+        while (System.nanoTime() - giveUp < 0) {
+            List<WorkerInfo> alive = scheduler.workers().stream()
+                    .filter(WorkerView::alive)
+                    .map(WorkerView::worker)
+                    .toList();
+            if (!alive.isEmpty() && scheduler.hasSettled()) {
+                return alive;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        throw new ReckonException(
+                ReckonException.Kind.TRANSIENT,
+                "no worker has been reachable for " + WAIT_FOR_WORKERS.toSeconds() + " s");
+    }
+}

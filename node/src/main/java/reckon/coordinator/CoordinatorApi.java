@@ -1,0 +1,196 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reckon.api.ClusterStatus;
+import reckon.api.PipelineRequest;
+import reckon.api.Request;
+import reckon.api.Route;
+import reckon.api.RunStatus;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+import reckon.ledger.Run;
+import reckon.net.Address;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
+import reckon.protocol.WorkerInfo;
+import reckon.raft.Standing;
+import reckon.schedule.WorkerView;
+
+/**
+ * The routes of docs/api.md.
+ *
+ * @param leadership throws unless this coordinator leads
+ */
+record CoordinatorApi(CoordinatorConfig config, Services services, Supplier<Leadership> leadership) {
+    private static final int LISTED_RUNS = 1000;
+
+    private record Output(String key, String output, SortedMap<String, List<String>> tables) {}
+
+    private record SeriesStart(@Nullable Long last) {}
+
+    private record Replacement(String oldId, String newId, String address) {}
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/node", _ -> Optional.of(self())),
+                Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
+                Route.post(
+                        "/v1/explain",
+                        request -> Optional.of(services.planning()
+                                .with(
+                                        request.bodyAs(PipelineRequest.class),
+                                        Instant.now(),
+                                        leadership.get().scheduler(),
+                                        Planning::explain))),
+                Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request))),
+                Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
+                Route.get("/v1/runs/*/output", request -> output(request.argument())),
+                Route.post("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
+                Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))),
+                Route.post(
+                        "/v1/coordinators/replace", request -> Optional.of(replace(request.bodyAs(Replacement.class)))),
+                Route.post(
+                        "/v1/coordinators/recover",
+                        _ -> Optional.of(repair(services.majority().ledger().recover()))),
+                Route.post(
+                        "/v1/coordinators/catch-up",
+                        _ -> Optional.of(Map.of(
+                                "learnt_runs", leadership.get().publisher().catchUp()))));
+    }
+
+    private ClusterStatus.Self self() {
+        Standing standing = services.majority().ledger().standing();
+        return new ClusterStatus.Self(
+                config.id(),
+                config.address().toString(),
+                ProcessHandle.current().pid(),
+                config.folder().toString(),
+                standing.phase() == Standing.Phase.VOTING ? null : standing.detail());
+    }
+
+    private ClusterStatus status(Leadership leader) {
+        record Read(List<Run> runs, SortedMap<String, Long> series) {}
+        Read read = services.majority().readFresh(view -> new Read(view.runs(), view.series()));
+        return new ClusterStatus(
+                services.majority().ledger().members().stream()
+                        .map(member -> new ClusterStatus.Coordinator(
+                                member.id(),
+                                CoordinatorConfig.addressOf(member).toString(),
+                                member.id().equals(config.id())))
+                        .toList(),
+                leader.scheduler().workers().stream()
+                        .map(CoordinatorApi::worker)
+                        .toList(),
+                read.runs().stream()
+                        .skip(Math.max(0, read.runs().size() - LISTED_RUNS))
+                        .map(leader.views()::status)
+                        .toList(),
+                read.series());
+    }
+
+    private static ClusterStatus.Worker worker(WorkerView view) {
+        WorkerInfo info = view.worker();
+        return new ClusterStatus.Worker(
+                info.id(),
+                info.machine(),
+                info.address(),
+                info.slots(),
+                info.memoryBytes(),
+                info.pid(),
+                info.dir(),
+                view.alive(),
+                view.attempts());
+    }
+
+    private static RunStatus submit(Leadership leader, Request request) {
+        return leader.views().status(leader.admission().admit(request.bodyAs(PipelineRequest.class)));
+    }
+
+    private Optional<RunStatus> run(Leadership leader, Request request) {
+        String id = request.query().get("id");
+        Function<LedgerView, Optional<Run>> find = view -> id == null ? view.run(request.argument()) : view.runById(id);
+        // What becomes of one id is final, so a stale view can only be late. A key can pass to another run.
+        if (id == null || services.majority().read(find).isEmpty()) {
+            services.majority().apply(new Command.NoOp());
+        }
+        return awaitEnd(leader, find, request.waitOr(Duration.ZERO)).map(leader.views()::status);
+    }
+
+    private Optional<Run> awaitEnd(Leadership leader, Function<LedgerView, Optional<Run>> find, Duration limit) {
+        var _ = services.changes()
+                .await(
+                        limit,
+                        () -> leader.publisher().isClosed()
+                                || services.majority()
+                                        .read(find)
+                                        .map(leader.views()::stateOf)
+                                        .filter(state -> state.isUndecided() || state == Run.State.COMMITTED)
+                                        .isEmpty());
+        if (leader.publisher().isClosed()) {
+            throw services.majority().notLeader();
+        }
+        return services.majority().read(find);
+    }
+
+    private Optional<Output> output(String key) {
+        return services.majority()
+                .readFresh(view -> view.run(key))
+                .filter(run -> run.state().isCommitted())
+                .flatMap(_ -> services.warehouse().find(key))
+                .map(published -> new Output(
+                        key,
+                        published.location(),
+                        published.files().stream()
+                                .collect(Collectors.groupingBy(
+                                        TaskReport.OutputFile::table,
+                                        TreeMap::new,
+                                        Collectors.mapping(TaskReport.OutputFile::location, Collectors.toList())))));
+    }
+
+    private Optional<RunStatus> cancel(Leadership leader, String key) {
+        Reply reply = services.majority().apply(new Command.Cancel(key));
+        Optional<Run> run = reply instanceof Reply.Changed changed
+                ? Optional.of(changed.run())
+                : services.majority().read(view -> view.run(key));
+        return run.map(leader.views()::status);
+    }
+
+    private Map<String, Long> startSeries(Leadership leader, Request request) {
+        long last = Optional.ofNullable(request.bodyAs(SeriesStart.class).last())
+                .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `last`"));
+        leader.publisher().requireInStep();
+        services.majority().require(new Command.StartSeries(request.argument(), last));
+        return Map.of(request.argument(), last);
+    }
+
+    private Map<String, Boolean> replace(Replacement change) {
+        services.majority().apply(new Command.NoOp());
+        return repair(services.majority()
+                .ledger()
+                .replace(change.oldId(), CoordinatorConfig.member(change.newId(), Address.parse(change.address()))));
+    }
+
+    private static Map<String, Boolean> repair(CompletableFuture<Void> work) {
+        try {
+            work.join();
+            return Map.of("done", true);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof ReckonException known
+                    ? known
+                    : new ReckonException(ReckonException.Kind.TRANSIENT, String.valueOf(e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package reckon.coordinator;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.SortedMap;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+import reckon.raft.LedgerConfig;
+import reckon.raft.Member;
+
+/**
+ * How to start one coordinator.
+ *
+ * @param members every coordinator's address by its id, this one's included
+ */
+public record CoordinatorConfig(String id, Path folder, SortedMap<String, Address> members, Credentials credentials) {
+    public CoordinatorConfig {
+        if (!members.containsKey(id)) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "'" + id + "' is not among the members " + members.keySet());
+        }
+    }
+
+    Address address() {
+        return Objects.requireNonNull(members.get(id));
+    }
+
+    LedgerConfig ledger() {
+        return new LedgerConfig(
+                id,
+                folder.resolve("ledger"),
+                members.entrySet().stream()
+                        .map(member -> member(member.getKey(), member.getValue()))
+                        .toList(),
+                new LedgerConfig.Tls(credentials.authority(), credentials.certificate(), credentials.key()));
+    }
+
+    static Member member(String id, Address coordinator) {
+        Address raft = Ports.forRaft(coordinator);
+        return new Member(id, raft.host(), raft.port());
+    }
+
+    static Address addressOf(Member member) {
+        return Ports.ofRaft(new Address(member.host(), member.port()));
+    }
+}

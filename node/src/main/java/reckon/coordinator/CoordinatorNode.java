@@ -1,0 +1,122 @@
+package reckon.coordinator;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.api.ApiServer;
+import reckon.ledger.Command;
+import reckon.ledger.Reply;
+import reckon.net.Receiver;
+import reckon.net.Transport;
+import reckon.protocol.Message;
+import reckon.raft.LedgerListener;
+import reckon.raft.ReplicatedLedger;
+import reckon.site.RemoteSites;
+import reckon.site.SiteMessage;
+import reckon.warehouse.Warehouse;
+
+/** One coordinator: a member of the ledger, the API, and a {@link Leadership} for each term that it leads. */
+public final class CoordinatorNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
+    private final Changes changes = new Changes();
+    /** The ledger may call back before its start has returned. */
+    private final CompletableFuture<Services> started = new CompletableFuture<>();
+
+    private final RemoteSites sites;
+    private final Services services;
+    private final ApiServer api;
+    private volatile Optional<Leadership> leadership = Optional.empty();
+
+    /** Only for the coordinators of a new cluster. One that lost its folder is simply started. */
+    public static void initialize(CoordinatorConfig config) {
+        ReplicatedLedger.init(config.ledger());
+    }
+
+    public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
+        Transport transport = new Transport(
+                Ports.forWorkers(config.address()),
+                config.credentials(),
+                List.of(Message.class, SiteMessage.class),
+                new FromWorkers());
+        Path scratch = config.folder().resolve("scratch");
+        FileUtils.deleteQuietly(scratch.toFile());
+        sites = new RemoteSites(transport);
+        ClusterPlanning planning = new ClusterPlanning(sites, warehouse);
+        Majority majority = new Majority(config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()));
+        services = new Services(
+                majority,
+                transport,
+                Warehouse.open(warehouse),
+                warehouse,
+                Files.createDirectories(scratch),
+                planning,
+                changes);
+        started.complete(services);
+        transport.start();
+        api = new ApiServer(
+                config.address(),
+                config.credentials(),
+                new CoordinatorApi(config, services, () -> leadership.orElseThrow(majority::notLeader)).routes());
+        LOG.info("Coordinator {} listens on {}", config.id(), config.address());
+    }
+
+    @Override
+    public void close() {
+        api.close();
+        services.majority().ledger().close();
+        leadership.ifPresent(Leadership::end);
+        services.transport().close();
+    }
+
+    private final class FromLedger implements LedgerListener {
+        @Override
+        public void leadershipGained(long term) {
+            LOG.info("Leading in term {}", term);
+            leadership = Optional.of(Leadership.begin(started.join(), term));
+        }
+
+        @Override
+        public void leadershipLost() {
+            LOG.info("No longer leading");
+            Optional<Leadership> ended = leadership;
+            leadership = Optional.empty();
+            ended.ifPresent(Leadership::end);
+            changes.signal();
+        }
+
+        @Override
+        public void applied(long index, Command command, Reply reply) {
+            if (!(command instanceof Command.NoOp)) {
+                leadership.ifPresent(leader -> {
+                    leader.publisher().wake();
+                    leader.scheduler().onLedgerChange();
+                });
+                changes.signal();
+            }
+        }
+    }
+
+    private final class FromWorkers implements Receiver {
+        @Override
+        public void onMessage(String from, Object message, List<byte[]> payloads) {
+            if (message instanceof Message report) {
+                leadership.ifPresent(leader -> leader.scheduler().onMessage(report));
+            } else {
+                sites.onMessage((SiteMessage) message);
+            }
+        }
+
+        @Override
+        public void onDisconnect(String address) {
+            leadership.ifPresent(leader -> leader.scheduler().onDisconnect(address));
+            sites.onDisconnect(address);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package reckon.coordinator;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.api.RunStatus;
+import reckon.ledger.Command;
+import reckon.ledger.Reply;
+import reckon.ledger.SeriesTally;
+import reckon.plan.Json;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
+import reckon.raft.Outcome;
+import reckon.schedule.RoundItem;
+import reckon.schedule.RunFigures;
+import reckon.task.TableFiles;
+import reckon.warehouse.Staging;
+
+/** Records in the ledger what one term's leader decides of its runs. Nothing here blocks its caller. */
+final class Decisions implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
+    private static final Duration RETRY = Duration.ofMillis(100);
+
+    private final Majority majority;
+    private final long term;
+    private final Path scratch;
+    private volatile boolean closed;
+
+    Decisions(Majority majority, long term, Path scratch) {
+        this.majority = majority;
+        this.term = term;
+        this.scratch = scratch;
+    }
+
+    void agree(ActiveRun active, List<RoundItem> items, Consumer<List<Reply.Verdict>> onVerdicts) {
+        Command round = new Command.Agree(
+                active.run().id(),
+                term,
+                active.execution().number(),
+                items.stream().map(ActiveRun::toLedger).toList(),
+                List.of());
+        insist(round, reply -> {
+            if (reply instanceof Reply.Verdicts verdicts) {
+                onVerdicts.accept(verdicts.verdicts());
+            }
+        });
+    }
+
+    void restart(ActiveRun active) {
+        insist(new Command.Restart(active.run().id(), term, active.execution().number()), _ -> {});
+    }
+
+    void fail(String runId, String error, RunStatus.Figures figures) {
+        LOG.warn("Run {} fails: {}", runId, error);
+        insist(new Command.Fail(runId, term, error, Json.TEXT.writeValueAsString(figures)), _ -> {});
+    }
+
+    void commit(ActiveRun active, List<TaskReport> reports, RunFigures work) {
+        String runId = active.run().id();
+        Thread.ofPlatform().name("commit").daemon().start(() -> {
+            try {
+                insist(publication(active, reports, work), reply -> {
+                    if (reply instanceof Reply.Refused refused) {
+                        fail(runId, refused.message(), active.figures(work));
+                    }
+                });
+            } catch (RuntimeException e) {
+                fail(
+                        runId,
+                        e instanceof ReckonException known ? known.getMessage() : e.toString(),
+                        active.figures(work));
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private Command publication(ActiveRun active, List<TaskReport> reports, RunFigures work) {
+        var drawn = SeriesTally.count(
+                reports.stream().flatMap(report -> report.drawn().stream()).toList());
+        List<TaskReport.OutputFile> files = new ArrayList<>();
+        reports.forEach(report -> files.addAll(report.files()));
+        for (StagePlan.Table table : active.plan().stages().tables()) {
+            if (files.stream().noneMatch(file -> file.table().equals(table.name()))) {
+                try (Staging.File empty =
+                        Staging.open(active.settings(), scratch).create(table.name(), "empty")) {
+                    TableFiles.writeEmpty(table, empty.path());
+                    files.add(empty.finish(0));
+                }
+            }
+        }
+        String summary = Json.TEXT.writeValueAsString(active.figures(work));
+        return new Command.Publish(
+                active.run().id(),
+                term,
+                active.execution().number(),
+                active.execution().series(),
+                drawn,
+                files,
+                summary);
+    }
+
+    /** Every step can be repeated, and the ledger refuses it in any later term. */
+    private void insist(Command command, Consumer<Reply> onReply) {
+        if (closed) {
+            return;
+        }
+        var _ = majority.submit(command).thenAccept(outcome -> {
+            if (outcome instanceof Outcome.Applied applied) {
+                onReply.accept(applied.reply());
+            } else {
+                CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS)
+                        .execute(() -> insist(command, onReply));
+            }
+        });
+    }
+}

@@ -1,0 +1,84 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reckon.api.NotLeaderException;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+import reckon.plan.ReckonException;
+import reckon.raft.Outcome;
+import reckon.raft.ReplicatedLedger;
+
+/** The ledger as the leader uses it, with each failure in the terms of the API. Safe for any thread. */
+final class Majority {
+    static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final String self;
+    private final ReplicatedLedger ledger;
+
+    Majority(String self, ReplicatedLedger ledger) {
+        this.self = self;
+        this.ledger = ledger;
+    }
+
+    ReplicatedLedger ledger() {
+        return ledger;
+    }
+
+    /** What this member has applied, which may be stale. */
+    <T> T read(Function<LedgerView, T> query) {
+        return ledger.read(query);
+    }
+
+    /** A leader that is cut off does not know it, so a read that matters goes through the log. Blocks. */
+    <T> T readFresh(Function<LedgerView, T> query) {
+        apply(new Command.NoOp());
+        return read(query);
+    }
+
+    CompletableFuture<Outcome> submit(Command command) {
+        return ledger.submit(command, TIMEOUT);
+    }
+
+    /** Blocks until the command is applied. The reply may be a refusal. */
+    Reply apply(Command command) {
+        return switch (submit(command).join()) {
+            case Outcome.Applied applied -> applied.reply();
+            case Outcome.NotSubmitted refused -> throw notLeader(refused.reason());
+            case Outcome.Unknown unknown -> throw notLeader(unknown.reason());
+        };
+    }
+
+    /** As {@link #apply}, but a refusal is the user's mistake. */
+    Reply require(Command command) {
+        Reply reply = apply(command);
+        if (reply instanceof Reply.Refused refused) {
+            throw new ReckonException(ReckonException.Kind.USAGE, refused.message());
+        }
+        return reply;
+    }
+
+    NotLeaderException notLeader() {
+        String standing = ledger.standing().detail();
+        return notLeader(standing.isEmpty() ? self + " does not lead" : standing);
+    }
+
+    /** The address of the leader, if this member knows of one other than itself. */
+    @Nullable
+    String otherLeader() {
+        Optional<String> leader = ledger.leaderId().filter(id -> !id.equals(self));
+        return ledger.members().stream()
+                .filter(member -> leader.equals(Optional.of(member.id())))
+                .map(member -> CoordinatorConfig.addressOf(member).toString())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private NotLeaderException notLeader(String reason) {
+        return new NotLeaderException(reason, otherLeader());
+    }
+}

@@ -1,0 +1,56 @@
+package reckon.coordinator;
+
+import java.time.Instant;
+import java.util.function.Function;
+import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
+import reckon.input.Catalog;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.planner.PlanOptions;
+import reckon.planner.Planned;
+import reckon.planner.Planner;
+import reckon.planner.Statistics;
+import reckon.planner.explain.Explanation;
+import reckon.sql.BindSettings;
+import reckon.sql.Binder;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A request with its SQL bound and its input pinned, ready to be planned. */
+public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+    /** Samples are read while the work runs, and the catalog is closed after it. */
+    public static <T> T with(
+            PipelineRequest request,
+            Instant now,
+            Catalog catalog,
+            PlanOptions.Cluster cluster,
+            Function<Planning, T> work) {
+        try (catalog) {
+            PlanOptions options = RequestedOptions.of(request, cluster);
+            Pipeline pipeline = Binder.bind(
+                    request.file(),
+                    request.sql(),
+                    new BindSettings(request.variables(), now, request.timeZone()),
+                    catalog::pin);
+            int files = Admission.inputFiles(pipeline.sources());
+            if (request.expectFiles() != null && request.expectFiles() != files) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "expected " + request.expectFiles() + " input files, but found " + files + " under "
+                                + request.input());
+            }
+            return work.apply(new Planning(pipeline, Statistics.NONE, options));
+        }
+    }
+
+    public Planned plan() {
+        return Planner.plan(pipeline, statistics, options);
+    }
+
+    /** The explanation's fields, and as {@code text} the same for people. */
+    public ObjectNode explain() {
+        Explanation explanation = Explanation.of(pipeline, statistics, options);
+        ObjectNode json = ApiJson.MAPPER.valueToTree(explanation);
+        return json.put("text", explanation.text());
+    }
+}

@@ -1,0 +1,171 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
+import reckon.raft.Outcome;
+import reckon.warehouse.Warehouse;
+
+/** The leader's dealings with the warehouse, on a thread of their own: committed runs become visible in log order. */
+final class Publisher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
+    private static final Duration RETRY = Duration.ofMillis(250);
+    private static final Duration COLLECTION = Duration.ofSeconds(5);
+    /** Another coordinator may reach a warehouse that this one cannot. */
+    private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(15);
+
+    private final Majority majority;
+    private final Warehouse warehouse;
+    private final Changes changes;
+    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("publisher").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
+    private volatile @Nullable List<Receipt> unknownRuns;
+    private volatile @Nullable String trouble;
+    private long lastSuccessNanos = System.nanoTime();
+
+    Publisher(Majority majority, Warehouse warehouse, Changes changes) {
+        this.majority = majority;
+        this.warehouse = warehouse;
+        this.changes = changes;
+    }
+
+    void start() {
+        var _ = thread.scheduleWithFixedDelay(this::work, 0, RETRY.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = thread.scheduleWithFixedDelay(
+                this::collect, COLLECTION.toMillis(), COLLECTION.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** To be called when a run has been decided. */
+    void wake() {
+        thread.execute(this::work);
+        thread.execute(this::collect);
+    }
+
+    /** Whether the ledger is known to hold every run that the warehouse does. Until then no run may start. */
+    boolean isInStep() {
+        List<Receipt> unknown = unknownRuns;
+        return unknown != null && unknown.isEmpty();
+    }
+
+    /** Blocks for a moment at most. */
+    void requireInStep() {
+        var _ = changes.await(Majority.TIMEOUT, () -> unknownRuns != null || trouble != null);
+        if (!isInStep()) {
+            // A leader that was deposed meanwhile would take its successor's runs for unknown ones.
+            majority.apply(new Command.NoOp());
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "nothing can be admitted: " + obstacle().orElse("the warehouse does not answer"));
+        }
+    }
+
+    /** Why committed runs do not become visible. */
+    Optional<String> obstacle() {
+        List<Receipt> unknown = unknownRuns;
+        if (unknown != null && !unknown.isEmpty()) {
+            return Optional.of("the warehouse holds runs that this ledger does not know, such as '"
+                    + unknown.getFirst().key() + "'; `reckon coordinator recover` catches the ledger up");
+        }
+        return Optional.ofNullable(trouble);
+    }
+
+    /** Present if this leader has seen the run become visible. */
+    Optional<Long> visibleAtMillis(String runId) {
+        return Optional.ofNullable(visibleAtMillis.get(runId));
+    }
+
+    /** Teaches the ledger the published runs that it lacks, and returns how many they were. Blocks. */
+    int catchUp() {
+        List<Receipt> unknown = findUnknownRuns();
+        majority.require(new Command.CatchUp(unknown));
+        unknownRuns = List.of();
+        changes.signal();
+        return unknown.size();
+    }
+
+    boolean isClosed() {
+        return thread.isShutdown();
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+
+    private void work() {
+        try {
+            if (unknownRuns == null) {
+                unknownRuns = findUnknownRuns();
+                changes.signal();
+            }
+            if (isInStep()) {
+                majority.read(LedgerView::unpublished).forEach(this::publish);
+            }
+            trouble = null;
+            lastSuccessNanos = System.nanoTime();
+        } catch (RuntimeException e) {
+            onFailure(e);
+        }
+    }
+
+    private List<Receipt> findUnknownRuns() {
+        List<Receipt> receipts = warehouse.receipts();
+        return majority.read(view -> view.unknownOf(receipts));
+    }
+
+    private void publish(Publication publication) {
+        Receipt receipt = publication.receipt();
+        if (!visibleAtMillis.containsKey(receipt.runId())) {
+            warehouse.publish(publication);
+            visibleAtMillis.put(receipt.runId(), System.currentTimeMillis());
+            changes.signal();
+            LOG.info("Run {} ({}) is published", receipt.key(), receipt.runId());
+            markPublished(receipt.runId());
+        }
+    }
+
+    private void markPublished(String runId) {
+        var _ = majority.submit(new Command.MarkPublished(runId)).thenAccept(outcome -> {
+            if (!(outcome instanceof Outcome.Applied)) {
+                var _ = thread.schedule(() -> markPublished(runId), RETRY.toMillis(), TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    private void onFailure(RuntimeException failure) {
+        if (trouble == null) {
+            LOG.warn("The warehouse fails", failure);
+        }
+        trouble = "the warehouse fails: " + failure.getMessage();
+        changes.signal();
+        if (System.nanoTime() - lastSuccessNanos > HAND_OVER_AFTER.toNanos()) {
+            lastSuccessNanos = System.nanoTime();
+            var _ = majority.ledger().handOver();
+        }
+    }
+
+    private void collect() {
+        try {
+            if (isInStep()) {
+                warehouse.collect(runId -> majority.read(view -> view.fateOf(runId)));
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Could not collect staged files: {}", e.toString());
+        }
+    }
+}

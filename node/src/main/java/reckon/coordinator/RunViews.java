@@ -1,0 +1,78 @@
+package reckon.coordinator;
+
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reckon.api.RunStatus;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
+import reckon.plan.Json;
+
+/** Joins what the ledger, the scheduler and the publisher know of a run. */
+record RunViews(Services services, Publisher publisher, SchedulerHost scheduler) {
+    /** A run is published once it is visible, which is a moment before the ledger notes it. */
+    Run.State stateOf(Run run) {
+        return run.state().isCommitted() && publisher.visibleAtMillis(run.id()).isPresent()
+                ? Run.State.PUBLISHED
+                : run.state();
+    }
+
+    RunStatus status(Run run) {
+        Run.State state = stateOf(run);
+        Optional<SchedulerHost.Progress> progress =
+                state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
+        SortedMap<String, RunStatus.Numbers> series = new TreeMap<>();
+        run.result()
+                .drawn()
+                .forEach((name, drawn) ->
+                        series.put(name, new RunStatus.Numbers(drawn.first(), drawn.last(), drawn.created())));
+        return new RunStatus(
+                run.key(),
+                run.id(),
+                state.name().toLowerCase(Locale.ROOT),
+                state.isCommitted()
+                        ? 1
+                        : progress.map(known -> known.view().progress()).orElse(0.0),
+                waitingFor(state, progress),
+                state == Run.State.FAILED ? run.result().error() : null,
+                state == Run.State.PUBLISHED ? services.warehouse().locationOf(run.key()) : null,
+                Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
+                run.deadlineMillis() == 0
+                        ? null
+                        : Instant.ofEpochMilli(run.deadlineMillis()).toString(),
+                series,
+                run.rounds(),
+                run.logEntries(),
+                progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
+    }
+
+    private RunStatus.Figures storedFigures(Run run) {
+        String summary = run.result().summary();
+        RunStatus.Figures stored =
+                summary.isEmpty() ? RunStatus.Figures.NONE : Json.TEXT.readValue(summary, RunStatus.Figures.class);
+        return publisher
+                .visibleAtMillis(run.id())
+                .map(visible -> stored.withSeconds((visible - run.admittedAtMillis()) / 1000.0))
+                .orElse(stored);
+    }
+
+    private @Nullable String waitingFor(Run.State state, Optional<SchedulerHost.Progress> progress) {
+        return switch (state) {
+            case QUEUED ->
+                services.majority().read(LedgerView::undecided).stream()
+                        .filter(Run::drawsNumbers)
+                        .findFirst()
+                        .map(first -> "run '" + first.key() + "', which is numbering")
+                        .orElse("its turn");
+            case RUNNING ->
+                progress.map(known -> known.view().waitingFor())
+                        .or(publisher::obstacle)
+                        .orElse("the scheduler");
+            case COMMITTED -> publisher.obstacle().orElse("the warehouse");
+            case PUBLISHED, FAILED -> null;
+        };
+    }
+}

@@ -1,0 +1,246 @@
+package reckon.coordinator;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.api.RunStatus;
+import reckon.ledger.Execution;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+import reckon.ledger.Run;
+import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
+import reckon.protocol.Message;
+import reckon.schedule.Effects;
+import reckon.schedule.RoundItem;
+import reckon.schedule.RunFigures;
+import reckon.schedule.RunView;
+import reckon.schedule.Scheduler;
+import reckon.schedule.WorkerView;
+
+/** Gives one term's scheduler its thread and clock, and keeps its runs equal to those that the ledger has running. */
+final class SchedulerHost implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
+
+    /** A running run, as of one moment. */
+    record Progress(RunView view, RunStatus.Figures figures) {}
+
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("scheduler").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final long clockOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
+    private final Map<String, ActiveRun> active = new LinkedHashMap<>();
+    private final Set<String> failing = new HashSet<>();
+    private final Services services;
+    private final Decisions decisions;
+    private final BooleanSupplier mayRun;
+    private final Scheduler scheduler;
+
+    /** @param mayRun whether the ledger's runs can be trusted */
+    SchedulerHost(Services services, long term, BooleanSupplier mayRun) {
+        this.services = services;
+        this.mayRun = mayRun;
+        decisions = new Decisions(services.majority(), term, services.scratch());
+        scheduler = new Scheduler(services.transport().address(), term, now(), new HostEffects());
+    }
+
+    void start() {
+        var _ = thread.scheduleWithFixedDelay(
+                guarded(() -> {
+                    scheduler.tick(now());
+                    followLedger();
+                }),
+                0,
+                Scheduler.TICK_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    void onMessage(Message message) {
+        thread.execute(guarded(() -> scheduler.receive(message, now())));
+    }
+
+    void onDisconnect(String address) {
+        thread.execute(guarded(() -> scheduler.closed(address, now())));
+    }
+
+    void onLedgerChange() {
+        thread.execute(guarded(this::followLedger));
+    }
+
+    /** Blocks for a moment, as does {@link #progress}. */
+    List<WorkerView> workers() {
+        return ask(scheduler::workers);
+    }
+
+    boolean hasSettled() {
+        return ask(scheduler::hasSettled);
+    }
+
+    Optional<Progress> progress(String runId) {
+        return ask(() -> progressNow(runId));
+    }
+
+    @Override
+    public void close() {
+        decisions.close();
+        thread.shutdown();
+    }
+
+    private Optional<Progress> progressNow(String runId) {
+        return Optional.ofNullable(active.get(runId))
+                .flatMap(run -> scheduler.view(runId).map(view -> new Progress(view, run.figures(view.figures()))));
+    }
+
+    private void followLedger() {
+        List<Run> undecided = services.majority().read(LedgerView::undecided);
+        List<String> ids = undecided.stream().map(Run::id).toList();
+        failing.retainAll(ids);
+        for (String runId : List.copyOf(active.keySet())) {
+            if (!ids.contains(runId)) {
+                scheduler.end(runId, now());
+                active.remove(runId);
+            }
+        }
+        for (Run run : undecided) {
+            if (run.deadlineMillis() != 0 && run.deadlineMillis() <= System.currentTimeMillis()) {
+                String waiting = progressNow(run.id())
+                        .map(progress -> progress.view().waitingFor())
+                        .orElse("its turn");
+                fail(
+                        run.id(),
+                        "The deadline " + Instant.ofEpochMilli(run.deadlineMillis())
+                                + " passed while the run waited for " + waiting);
+            } else if (run.state() == Run.State.RUNNING && mayRun.getAsBoolean() && !failing.contains(run.id())) {
+                services.majority()
+                        .read(view -> view.execution(run.id()))
+                        .ifPresent(execution -> begin(run, execution));
+            }
+        }
+    }
+
+    private void begin(Run run, Execution execution) {
+        ActiveRun earlier = active.get(run.id());
+        if (earlier != null && earlier.execution().number() == execution.number()) {
+            return;
+        }
+        try {
+            ActiveRun started =
+                    new ActiveRun(run, execution, AdmittedPlan.decode(execution.plan()), services.warehouseAddress());
+            active.put(run.id(), started);
+            LOG.info("Run {} ({}) starts execution {}", run.key(), run.id(), execution.number());
+            scheduler.start(started.request(), now());
+        } catch (ReckonException e) {
+            fail(run.id(), e.getMessage());
+        }
+    }
+
+    private void fail(String runId, String cause) {
+        if (failing.add(runId)) {
+            // Later, since the scheduler may be in the middle of a call.
+            thread.execute(guarded(() -> decisions.fail(
+                    runId, cause, progressNow(runId).map(Progress::figures).orElse(RunStatus.Figures.NONE))));
+        }
+    }
+
+    /** A fault in the scheduler leaves its state unknown. No run may finish on it, and none should hang. */
+    private Runnable guarded(Runnable work) {
+        return () -> {
+            try {
+                work.run();
+            } catch (RuntimeException | StackOverflowError e) {
+                LOG.error("The scheduler failed", e);
+                for (String runId : active.keySet()) {
+                    if (failing.add(runId)) {
+                        decisions.fail(runId, "Internal error in the scheduler: " + e, RunStatus.Figures.NONE);
+                    }
+                }
+            }
+        };
+    }
+
+    private <T> T ask(Supplier<T> question) {
+        try {
+            return CompletableFuture.supplyAsync(question, thread)
+                    .orTimeout(Majority.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            throw services.majority().notLeader();
+        }
+    }
+
+    /** Never goes back, and reads as the time since the epoch. */
+    private long now() {
+        return clockOffsetMillis + System.nanoTime() / 1_000_000;
+    }
+
+    private final class HostEffects implements Effects {
+        @Override
+        public void send(String address, Message message) {
+            services.transport().send(address, message);
+        }
+
+        @Override
+        public void propose(String runId, int execution, int round, List<RoundItem> items) {
+            with(
+                    runId,
+                    execution,
+                    run -> decisions.agree(run, items, verdicts -> {
+                        List<String> accepted = new ArrayList<>();
+                        List<String> rejected = new ArrayList<>();
+                        for (int i = 0; i < items.size(); i++) {
+                            (verdicts.get(i) == Reply.Verdict.ACCEPTED ? accepted : rejected)
+                                    .add(items.get(i).name());
+                        }
+                        if (verdicts.contains(Reply.Verdict.CONFLICT)) {
+                            decisions.restart(run);
+                        } else {
+                            thread.execute(
+                                    guarded(() -> scheduler.decided(runId, execution, accepted, rejected, now())));
+                        }
+                    }));
+        }
+
+        @Override
+        public void finished(String runId, int execution, List<TaskReport> reports, RunFigures figures) {
+            with(runId, execution, run -> decisions.commit(run, reports, figures));
+        }
+
+        @Override
+        public void failed(String runId, int execution, ReckonException.Kind kind, String cause) {
+            with(runId, execution, _ -> fail(runId, cause));
+        }
+
+        @Override
+        public void restart(String runId, int execution, String cause) {
+            LOG.warn("Run {} starts again: {}", runId, cause);
+            with(runId, execution, decisions::restart);
+        }
+
+        @Override
+        public void handOver(String reason) {
+            LOG.warn("Handing the leadership over: {}", reason);
+            var _ = services.majority().ledger().handOver();
+        }
+
+        private void with(String runId, int execution, Consumer<ActiveRun> action) {
+            ActiveRun run = active.get(runId);
+            if (run != null && run.execution().number() == execution && !failing.contains(runId)) {
+                action.accept(run);
+            }
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package reckon.site;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import reckon.input.InputSite;
+import reckon.plan.ReckonException;
+
+/** The calls of an {@link InputSite}, and their answers under the same id. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface SiteMessage {
+    long id();
+
+    record AskSurvey(long id, InputSite.SurveyRequest request) implements SiteMessage {}
+
+    record AskSample(long id, InputSite.SampleRequest request) implements SiteMessage {}
+
+    record Surveyed(long id, InputSite.Survey survey) implements SiteMessage {}
+
+    record Sampled(long id, InputSite.Sample sample) implements SiteMessage {}
+
+    record Failed(long id, ReckonException.Kind kind, String cause) implements SiteMessage {}
+}

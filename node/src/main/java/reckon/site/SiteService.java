@@ -1,0 +1,38 @@
+package reckon.site;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import reckon.input.LocalSite;
+import reckon.net.Transport;
+import reckon.plan.ReckonException;
+
+/** A worker's answers about its own disk. */
+public final class SiteService {
+    private static final int THREADS = 4;
+
+    private final LocalSite site = new LocalSite();
+    private final Executor threads = Executors.newFixedThreadPool(
+            THREADS, Thread.ofPlatform().name("site").daemon().factory());
+
+    /** Does not block. */
+    public void handle(Transport transport, String from, Object message) {
+        if (message instanceof SiteMessage.AskSurvey ask) {
+            answer(transport, from, ask.id(), () -> new SiteMessage.Surveyed(ask.id(), site.survey(ask.request())));
+        } else if (message instanceof SiteMessage.AskSample ask) {
+            answer(transport, from, ask.id(), () -> new SiteMessage.Sampled(ask.id(), site.sample(ask.request())));
+        }
+    }
+
+    private void answer(Transport transport, String to, long id, Supplier<SiteMessage> work) {
+        threads.execute(() -> {
+            try {
+                transport.send(to, work.get());
+            } catch (ReckonException e) {
+                transport.send(to, new SiteMessage.Failed(id, e.kind(), e.getMessage()));
+            } catch (RuntimeException e) {
+                transport.send(to, new SiteMessage.Failed(id, ReckonException.Kind.TRANSIENT, e.toString()));
+            }
+        });
+    }
+}
