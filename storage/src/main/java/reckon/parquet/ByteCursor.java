@@ -57,6 +57,14 @@ class ByteCursor {
         return intAt(bytes, take(Integer.BYTES));
     }
 
+    final long littleEndian(int length) {
+        long value = 0;
+        for (int i = 0; i < length; i++) {
+            value |= (long) unsignedByte() << (i * 8);
+        }
+        return value;
+    }
+
     final long varint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

@@ -1,14 +1,10 @@
 package reckon.parquet;
 
-import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
-import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
 
 /** Parquet's compression codecs, by their numbers in the format. */
@@ -29,18 +25,24 @@ final class Codecs {
         };
     }
 
-    /** Turns the rest of {@code stored} into exactly {@code length} bytes. */
-    static void decompress(int codec, ByteBuffer stored, byte[] target, int offset, int length) {
+    /**
+     * Turns the rest of {@code stored} into exactly {@code length} bytes.
+     *
+     * @param numbers whether the page has values of a fixed width
+     */
+    static void decompress(int codec, ByteCursor stored, byte[] target, int offset, int length, boolean numbers) {
+        byte[] input = stored.bytes;
+        int start = stored.position;
+        int available = stored.end - start;
         int produced;
         try {
             produced = switch (codec) {
-                case SNAPPY -> decompress(SnappyDecompressor.create(), stored, target, offset, length);
-                case ZSTD -> decompress(ZstdDecompressor.create(), stored, target, offset, length);
-                case LZ4_RAW -> decompress(Lz4Decompressor.create(), stored, target, offset, length);
-                case GZIP -> gunzip(stored, target, offset, length);
+                case SNAPPY -> Snappy.decompress(stored, target, offset, length, numbers);
+                case ZSTD -> ZstdDecompressor.create().decompress(input, start, available, target, offset, length);
+                case LZ4_RAW -> Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
+                case GZIP -> gunzip(new ByteArrayInputStream(input, start, available), target, offset, length);
                 default -> {
-                    int available = stored.remaining();
-                    stored.get(target, offset, Math.min(available, length));
+                    System.arraycopy(input, start, target, offset, Math.min(available, length));
                     yield available;
                 }
             };
@@ -52,15 +54,8 @@ final class Codecs {
         }
     }
 
-    private static int decompress(Decompressor codec, ByteBuffer stored, byte[] target, int offset, int length) {
-        return codec.decompress(
-                MemorySegment.ofBuffer(stored), MemorySegment.ofArray(target).asSlice(offset, length));
-    }
-
-    private static int gunzip(ByteBuffer stored, byte[] target, int offset, int length) throws IOException {
-        byte[] input = new byte[stored.remaining()];
-        stored.get(input);
-        try (InputStream plain = new GZIPInputStream(new ByteArrayInputStream(input), 64 << 10)) {
+    private static int gunzip(InputStream stored, byte[] target, int offset, int length) throws IOException {
+        try (InputStream plain = new GZIPInputStream(stored, 64 << 10)) {
             int produced = plain.readNBytes(target, offset, length);
             // Reading on to the end is what checks gzip's own checksum.
             return plain.read() < 0 ? produced : -1;

@@ -120,13 +120,13 @@ public final class ColumnReader {
         if (dictionaryBuffer != null || column.stored() == Stored.BIT) {
             throw new MalformedParquetException("a dictionary page is out of place");
         }
-        ByteCursor page = pages.body(header);
+        ByteCursor page = pages.body(header, column.width() > 0);
         dictionaryBuffer = page.bytes;
         values.setDictionary(page, header.values);
     }
 
     private void loadPage(PageHeader header) {
-        ByteCursor page = pages.body(header);
+        ByteCursor page = pages.body(header, column.width() > 0);
         pageBuffer = page.bytes;
         presence = readLevels(header, page);
         int count = presence == null ? header.values : presence.valuesBefore(header.values);

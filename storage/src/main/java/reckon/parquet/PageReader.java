@@ -1,6 +1,7 @@
 package reckon.parquet;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 
 /** Walks the pages of one column chunk. A page whose body is not asked for is neither read nor decompressed. */
@@ -54,28 +55,28 @@ final class PageReader {
     }
 
     /** The decompressed body of the page of the last header, in a buffer borrowed from the workspace. */
-    ByteCursor body(PageHeader header) {
-        int aheadBytes = (int) Math.min(HEADER_BYTES, end - next);
-        ByteBuffer stored = Workspace.stored(header.storedBytes + aheadBytes);
-        file.read(next - header.storedBytes, stored);
-        ahead = new byte[aheadBytes];
-        stored.get(header.storedBytes, ahead).position(0).limit(header.storedBytes);
+    ByteCursor body(PageHeader header, boolean numbers) {
+        int withNextHeader = header.storedBytes + (int) Math.min(HEADER_BYTES, end - next);
+        byte[] stored = workspace.stored(withNextHeader);
+        file.read(next - header.storedBytes, ByteBuffer.wrap(stored, 0, withNextHeader));
+        ahead = Arrays.copyOfRange(stored, header.storedBytes, withNextHeader);
         if (header.hasChecksum) {
             verify(header, stored);
         }
         byte[] page = workspace.borrow(header.plainBytes);
         int levelBytes = header.repetitionBytes + header.definitionBytes;
-        stored.get(page, 0, levelBytes);
+        System.arraycopy(stored, 0, page, 0, levelBytes);
         if (header.plainBytes > levelBytes) {
+            ByteCursor values = new ByteCursor(stored, levelBytes, header.storedBytes);
             int pageCodec = header.compressed ? codec : Codecs.UNCOMPRESSED;
-            Codecs.decompress(pageCodec, stored, page, levelBytes, header.plainBytes - levelBytes);
+            Codecs.decompress(pageCodec, values, page, levelBytes, header.plainBytes - levelBytes, numbers);
         }
         return new ByteCursor(page, header.repetitionBytes, header.plainBytes);
     }
 
-    private static void verify(PageHeader header, ByteBuffer stored) {
+    private static void verify(PageHeader header, byte[] stored) {
         CRC32 checksum = new CRC32();
-        checksum.update(stored.duplicate());
+        checksum.update(stored, 0, header.storedBytes);
         if ((int) checksum.getValue() != header.checksum) {
             throw new MalformedParquetException("a page does not match its checksum");
         }

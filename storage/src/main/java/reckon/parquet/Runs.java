@@ -104,8 +104,7 @@ final class Runs {
             length = bytes == length * bits ? length * 8 : bytes * 8 / bits;
             run = input.take(bytes);
         } else {
-            int bytes = (bits + 7) >>> 3;
-            run = (int) (ByteCursor.longAt(input.bytes, input.take(bytes)) & ((1L << (bytes * 8)) - 1));
+            run = (int) input.littleEndian((bits + 7) >>> 3);
         }
         runStart = runEnd;
         runEnd = (int) Math.min(Integer.MAX_VALUE, runStart + length);

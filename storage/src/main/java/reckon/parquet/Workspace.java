@@ -1,6 +1,5 @@
 package reckon.parquet;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -10,25 +9,18 @@ import java.util.Deque;
  */
 public final class Workspace {
     private static final int MAX_IDLE_PAGES = 64;
-    private static final int MAX_KEPT_STORED_BYTES = 16 << 20;
-    /** Outlives a scan, because only the garbage collector frees direct memory. */
-    private static final ThreadLocal<ByteBuffer> STORED = ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(0));
 
     private final Deque<byte[]> idlePages = new ArrayDeque<>();
+    private byte[] stored = new byte[0];
     private int[] indexes = new int[0];
     private int[] codes = new int[0];
 
-    /** Valid until the next call. It is direct, which saves the JDK a copy when it reads a file. */
-    static ByteBuffer stored(int bytes) {
-        if (bytes > MAX_KEPT_STORED_BYTES) {
-            return ByteBuffer.allocate(bytes);
+    /** For a page as the file has it. Valid until the next call. */
+    byte[] stored(int bytes) {
+        if (stored.length < bytes) {
+            stored = new byte[bytes + Math.min(bytes / 8, 1 << 15)];
         }
-        ByteBuffer buffer = STORED.get();
-        if (buffer.capacity() < bytes) {
-            buffer = ByteBuffer.allocateDirect(Integer.highestOneBit(bytes) * 2);
-            STORED.set(buffer);
-        }
-        return buffer.clear().limit(bytes);
+        return stored;
     }
 
     byte[] borrow(int bytes) {
