@@ -2,6 +2,8 @@ package reckon.sql;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * One statement of a pipeline.
@@ -16,6 +18,14 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
         TABLE,
         MACRO,
         CHECK
+    }
+
+    /** Includes the key of everything that these statements read. */
+    static Set<String> mentionedIn(List<Definition> definitions) {
+        return definitions.stream()
+                .flatMap(definition -> definition.body().tokens().stream())
+                .map(token -> token.text().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Names are not case-sensitive. */

@@ -52,8 +52,7 @@ record ExprReader(
 
     Expr read(JsonNode node) {
         if (depth > Limits.EXPRESSION_DEPTH) {
-            throw new Refusal("an expression is nested more than " + Limits.EXPRESSION_DEPTH
-                    + " deep; compute a part of it in an earlier view");
+            throw Restrictions.tooDeep();
         }
         return context.constants().fold(new ExprReader(context, slots, numbers, depth + 1).translate(node));
     }

@@ -106,7 +106,7 @@ record FileReads(Session session) {
         if (argument.size() == 1 && argument.at(0).kind() != Token.Kind.WORD) {
             return List.of(argument.at(0).text());
         }
-        String type = evaluate("typeof(" + argument.text() + ")", argument);
+        String type = typeOf(argument);
         if (!type.startsWith("VARCHAR")) {
             throw new Refusal(argument.line(), "a path is text or a list of texts, not " + type);
         }
@@ -118,30 +118,31 @@ record FileReads(Session session) {
 
     private String constant(Fragment value) {
         Token only = value.at(0);
-        if (value.size() == 1 && only.text().matches("(?i)true|false|\\d+") && only.kind() == Token.Kind.WORD) {
-            return only.name();
-        }
-        if (value.size() == 1 && !only.name().isEmpty()) {
+        // DuckDB takes a bare word for a string here, as in compression = gzip.
+        if (value.size() == 1 && only.name().matches("(?!true$|false$|null$)\\D.*")) {
             return Sql.literal(only.text());
         }
-        String type = evaluate("typeof(" + value.text() + ")", value);
-        String text = Sql.literal(evaluate(value.text(), value));
-        return type.equals("VARCHAR") ? text : "CAST(" + text + " AS " + type + ")";
+        String type = typeOf(value);
+        String text = session.evaluate(value.text());
+        if (text == null) {
+            throw new Refusal(value.line(), "the argument " + value.text() + " is NULL");
+        }
+        return switch (type) {
+            case "BOOLEAN", "INTEGER" -> text;
+            case "VARCHAR" -> Sql.literal(text);
+            default -> "CAST(" + Sql.literal(text) + " AS " + type + ")";
+        };
     }
 
-    private String evaluate(String expression, Fragment argument) {
-        String value;
+    /** Refuses an argument that is no constant. */
+    private String typeOf(Fragment argument) {
         try {
-            Restrictions.checkArgument(session.plan("SELECT " + expression, argument.line()));
-            value = session.evaluate(expression);
+            Restrictions.checkArgument(session.plan("SELECT (" + argument.text() + ")", argument.line()));
+            return String.valueOf(session.evaluate("typeof(" + argument.text() + ")"));
         } catch (Refusal e) {
             throw new Refusal(
                     argument.line(), "the argument " + argument.text() + " must be a constant: " + e.getMessage());
         }
-        if (value == null) {
-            throw new Refusal(argument.line(), "the argument " + argument.text() + " is NULL");
-        }
-        return value;
     }
 
     private static SourceSpec spec(Format format, List<String> paths, SortedMap<String, String> options, int line) {

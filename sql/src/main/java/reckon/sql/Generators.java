@@ -90,8 +90,9 @@ record Generators(Context context, Function<JsonNode, Relation> reader) {
             case "range", "generate_series" -> new Expr.Call(function, arguments, Type.listOf(element), false);
             default -> throw new Untranslatable("the table function " + function);
         };
-        Relation elements =
-                scanned(node, unnest(List.of(scope.column(list, "list").ref()), scope, input.order()));
+        Relation all = unnest(List.of(scope.column(list, "list").ref()), scope, input.order());
+        Column ordinality = all.order().getLast().column();
+        Relation elements = scanned(node, all.withSlots(List.of(all.slots().getFirst(), ordinality)));
         return elements.withSlots(Relation.concat(elements.slots(), passed));
     }
 

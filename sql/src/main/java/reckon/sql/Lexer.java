@@ -40,7 +40,7 @@ final class Lexer {
             quoted(position, false);
         } else if ((first == 'e' || first == 'E') && text.startsWith("'", position + 1)) {
             quoted(position + 1, true);
-        } else if (first == '$') {
+        } else if (first == '$' || first == '?') {
             dollarQuoted();
         } else if (isWordPart(first)) {
             int end = position;
@@ -91,7 +91,8 @@ final class Lexer {
     private void dollarQuoted() {
         Matcher opening = DOLLAR_QUOTE.matcher(text).region(position, text.length());
         if (!opening.lookingAt()) {
-            throw new Refusal(line, "a pipeline has no $ parameters; use getvariable('name') and --set name=value");
+            throw new Refusal(
+                    line, "a pipeline has no $ or ? parameters; use getvariable('name') and --set name=value");
         }
         int closing = text.indexOf(opening.group(), opening.end());
         if (closing < 0) {

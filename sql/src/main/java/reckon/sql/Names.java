@@ -5,18 +5,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import reckon.plan.Pipeline.Role;
 import tools.jackson.databind.JsonNode;
 
 /** What each name of a pipeline stands for. Of the tables that replace one another, only the last is published. */
 final class Names {
     private final Steps steps;
+    private final Set<String> mentioned;
     private final Map<String, Definition> last = new HashMap<>();
     private final Map<String, Definition> current = new HashMap<>();
     private final Map<String, String> readingViews = new HashMap<>();
 
     Names(List<Definition> definitions, Steps steps) {
         this.steps = steps;
+        this.mentioned = Definition.mentionedIn(definitions);
         for (Definition definition : definitions) {
             if (isTableOrView(definition) && last.put(definition.key(), definition) == null) {
                 steps.claim(definition.name());
@@ -60,6 +63,10 @@ final class Names {
                 readingViews.putIfAbsent(read, definition.name());
             }
         }
+    }
+
+    boolean mayBeRead(Definition definition) {
+        return mentioned.contains(definition.key());
     }
 
     String step(Definition definition) {

@@ -49,7 +49,8 @@ record OpaqueStatement(Context context, Tables tables, BindSettings settings) {
         Rel opaque = new Rel.Opaque(
                 sql, names, inputs, Relation.concat(slots, List.of(position)), makesChoice, "it has " + construct);
         checkRunsAlone(opaque, construct);
-        boolean sorts = nodes.stream().anyMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY"));
+        boolean sorts = !ordered.isEmpty()
+                || nodes.stream().anyMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY"));
         return new Relation(opaque, slots, sorts ? List.of(SortKey.ascending(position)) : List.of());
     }
 

@@ -64,8 +64,7 @@ final class PlanReader {
                                 commonTables.get(node.path("cte_index").asLong())));
             case "RECURSIVE_CTE" -> throw new Untranslatable("a recursive CTE");
             case "ASOF_JOIN" -> throw new Untranslatable("an ASOF join");
-            case "POSITIONAL_JOIN" ->
-                throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
+
             default -> throw new Untranslatable(type.replace('_', ' '));
         };
     }

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,7 +22,7 @@ import reckon.plan.SourceSpec;
  *
  * @param warehouse where {@code published/} leads; without one, to the input's folder of that name
  * @param lastNumbers where each series stands
- * @param viewsOnce computes each view once, even an unread one, instead of at each use: faster, and the same rows
+ * @param viewsOnce computes all of each view once, instead of what each reader needs at each use
  */
 public record ReferenceRun(
         Path input,
@@ -79,11 +80,12 @@ public record ReferenceRun(
             List<Definition> definitions = Script.parse(sql);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;
+            Set<String> mentioned = Definition.mentionedIn(definitions);
             session.setVariables(variables);
             session.execute(nextNumber());
             for (Definition definition : definitions) {
                 line = definition.line();
-                execute(session, definition, links);
+                execute(session, definition, links, viewsOnce && mentioned.contains(definition.key()));
             }
             return write(session, out);
         } catch (Refusal refusal) {
@@ -100,7 +102,7 @@ public record ReferenceRun(
                 + " THEN error('the series of next_number is NULL')" + last + " ELSE 0 END AS BIGINT)";
     }
 
-    private void execute(Session session, Definition definition, Path links) {
+    private static void execute(Session session, Definition definition, Path links, boolean once) {
         String body = definition
                 .body()
                 .text(new FileReads(session)
@@ -113,7 +115,7 @@ public record ReferenceRun(
                     case CHECK -> "CREATE OR REPLACE TEMP TABLE \"last check\" AS " + definition.select(body);
                     case TABLE -> create("TABLE", definition, body);
                     case TEMP_TABLE -> create("TEMP TABLE", definition, body);
-                    case VIEW -> create(viewsOnce ? "TEMP TABLE" : "VIEW", definition, body);
+                    case VIEW -> create(once ? "TEMP TABLE" : "VIEW", definition, body);
                 });
     }
 

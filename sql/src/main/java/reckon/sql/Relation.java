@@ -43,6 +43,10 @@ record Relation(Rel rel, List<Column> slots, List<SortKey> order) {
         return new Relation(newRel, slots, order);
     }
 
+    Relation unordered() {
+        return new Relation(rel, slots, List.of());
+    }
+
     Relation withSlots(List<Column> newSlots) {
         return new Relation(rel, newSlots, order);
     }

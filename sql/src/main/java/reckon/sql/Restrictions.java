@@ -63,6 +63,9 @@ final class Restrictions {
 
     static void checkPlan(JsonNode plan) {
         for (JsonNode node : Nodes.all(plan)) {
+            if (Nodes.type(node).equals("LOGICAL_POSITIONAL_JOIN")) {
+                throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
+            }
             String function = Nodes.function(node);
             if (Nodes.type(node).equals("LOGICAL_GET")
                     ? !TABLE_FUNCTIONS.contains(function)
@@ -84,6 +87,31 @@ final class Restrictions {
                 throw new Refusal("it calls " + function + "; pass the value with --set");
             }
         }
+    }
+
+    /** In the pipeline's terms, where DuckDB's message speaks of its own settings or internals. */
+    static Refusal explain(Refusal refusal, String query) {
+        String cause = String.valueOf(refusal.getMessage());
+        if (cause.contains("statement of type MULTI")) {
+            return new Refusal("PIVOT needs its values listed, as in ON kind IN ('a', 'b'), because a table's columns"
+                    + " must be known before the run");
+        }
+        if (cause.contains("inequal num bindings")
+                && query.toLowerCase(Locale.ROOT).contains("ordinality")) {
+            return new Refusal("WITH ORDINALITY on a constant is not supported; select row_number() OVER () from it");
+        }
+        if (cause.startsWith("Max expression depth")) {
+            return tooDeep();
+        }
+        return cause.startsWith("Cannot access file")
+                ? new Refusal(
+                        refused(cause.split(" - ", 2)[0].replace("Cannot access file", "reading") + " in this way"))
+                : refusal;
+    }
+
+    static Refusal tooDeep() {
+        return new Refusal("an expression is nested more than " + Limits.EXPRESSION_DEPTH
+                + " deep; compute a part of it in an earlier view");
     }
 
     private static String refused(String function) {

@@ -85,12 +85,7 @@ final class StatementBinder {
         try {
             return session.plan(definition.select(query), definition.body().line());
         } catch (Refusal e) {
-            if (definition.body().tokens().stream().anyMatch(token -> token.is("pivot"))
-                    && String.valueOf(e.getMessage()).matches("(?is).*(multi|pivot|serializ).*")) {
-                throw new Refusal("PIVOT needs its values listed, as in ON kind IN ('a', 'b'): a table's columns must"
-                        + " be known before the run (" + e.getMessage() + ")");
-            }
-            throw e;
+            throw Restrictions.explain(e, query);
         }
     }
 
@@ -122,7 +117,7 @@ final class StatementBinder {
     private Steps.Shared add(Definition definition, JsonNode plan, Relation rows, boolean verify) {
         String name = names.step(definition);
         Role role = names.role(definition);
-        Relation named = named(rows, Nodes.list(plan, "expressions"));
+        Relation named = named(names.mayBeRead(definition) ? rows : rows.unordered(), Nodes.list(plan, "expressions"));
         // A table has exactly its columns, so an order on others needs a step before it.
         boolean hidesOrder =
                 role != Role.VIEW && named.needed().size() > named.slots().size();
