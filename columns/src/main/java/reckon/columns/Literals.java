@@ -33,7 +33,7 @@ public final class Literals {
             return Optional.of(Vectors.nulls(type, 1));
         }
         return switch (type.kind()) {
-            case VARCHAR -> Optional.of(Vectors.strings(List.of(text)));
+            case VARCHAR -> type.equals(Type.VARCHAR) ? Optional.of(Vectors.strings(List.of(text))) : Optional.empty();
             case BOOLEAN -> text.equals("true") ? row(1) : text.equals("false") ? row(0) : Optional.empty();
             case FLOAT, DOUBLE -> floating(type, text);
             case DATE, TIMESTAMP, TIMESTAMPTZ -> moment(type, text);
