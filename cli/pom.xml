@@ -52,6 +52,8 @@
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${reckon.lib}</outputDirectory>
+          <!-- bin/reckon takes this jar's age for the build's. -->
+          <forceCreation>true</forceCreation>
         </configuration>
       </plugin>
     </plugins>

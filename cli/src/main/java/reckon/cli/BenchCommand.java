@@ -1,0 +1,107 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reckon.example.Benchmark;
+import reckon.example.PreparedNight;
+import reckon.local.Layout;
+import reckon.local.TemporaryCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Scripts compare commits by this command, so its options and its last line do not change. */
+@Command(
+        name = "bench",
+        description =
+                "Generates a night, settles it on a fresh local cluster, and checks every output. The last line has the seconds and the CPU seconds of all processes, client included, of the median run.",
+        sortOptions = false)
+final class BenchCommand implements Callable<Integer> {
+    @Mixin
+    NightOptions night;
+
+    @Option(names = "--hard", description = "The hard night: the filter on event_type may not pass the first dedup.")
+    boolean hard;
+
+    @Mixin
+    SizeOptions size;
+
+    @Option(names = "--cores", paramLabel = "N", description = "Pin all nodes and the client to N cores, with taskset.")
+    int cores;
+
+    @Option(names = "--first-core", paramLabel = "N", description = "The first of those cores. Default: 0.")
+    int firstCore;
+
+    @Option(names = "--plan", paramLabel = "auto|naive", description = "As for `run`.")
+    String plan = "auto";
+
+    @Option(
+            names = "--runs",
+            paramLabel = "N",
+            description = "Runs on the same cluster, of which the first is cold. Default: 1.")
+    int runs = 1;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description = "Keep nights and their reference outputs here, for the next call.")
+    @Nullable
+    Path folder;
+
+    @Parameters(paramLabel = "RUN_OPTION", description = "After --: more options for `run`, such as --without RULE.")
+    List<String> runOptions = new ArrayList<>();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Layout.Size clusterSize = size.orElse(Layout.Size.forThisMachine());
+        List<String> pin = cores == 0 ? List.of() : List.of("taskset", "-c", firstCore + "-" + (firstCore + cores - 1));
+        List<Benchmark.Timing> timings = new ArrayList<>();
+        try (TemporaryCluster temporary = new TemporaryCluster(
+                folder == null ? TemporaryCluster.usualParent() : Files.createDirectories(folder))) {
+            PreparedNight prepared =
+                    PreparedNight.in(folder == null ? temporary.folder() : folder, night.night(), night.format, hard);
+            List<String> arguments = new ArrayList<>(prepared.arguments());
+            arguments.addAll(List.of("--plan", plan));
+            arguments.addAll(runOptions);
+            Benchmark benchmark = new Benchmark(temporary.start(clusterSize, pin), pin, arguments);
+            for (int run = 1; run <= Math.max(1, runs); run++) {
+                timings.add(benchmark.run("run-" + run));
+                System.out.println(describe(timings.getLast()));
+            }
+            for (int run = 0; run < timings.size(); run++) {
+                System.out.println(prepared.check(
+                        Path.of(timings.get(run).run().path("output").asString()), run));
+            }
+        }
+        timings.sort(Comparator.comparingDouble(Benchmark.Timing::seconds));
+        Benchmark.Timing median = timings.get(timings.size() / 2);
+        System.out.printf(Locale.ROOT, "%.2f seconds, %.1f CPU seconds%n", median.seconds(), median.cpuSeconds());
+        return Main.DONE;
+    }
+
+    private static String describe(Benchmark.Timing timing) {
+        JsonNode run = timing.run();
+        return String.format(
+                Locale.ROOT,
+                "%s: %.2f s (%.2f s from submit to visible), %.1f CPU s, %.1f task s, %d rounds, %d waits, %.1f MB shuffled, %d tasks, %d attempts",
+                run.path("key").asString(),
+                timing.seconds(),
+                run.path("seconds").asDouble(),
+                timing.cpuSeconds(),
+                run.path("task_seconds").asDouble(),
+                run.path("rounds").asInt(),
+                run.path("waits").asInt(),
+                run.path("shuffled_bytes").asLong() / 1e6,
+                run.path("tasks").asInt(),
+                run.path("attempts").asInt());
+    }
+}

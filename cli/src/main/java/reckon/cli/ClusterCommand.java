@@ -1,0 +1,58 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+
+@Command(name = "cluster", description = "Starts and stops a cluster of processes on this machine.")
+final class ClusterCommand {
+    private static final String FOLDER = "The cluster's folder. Runs are published under D/warehouse.";
+
+    private record Started(String dir, List<String> coordinators, int workers, String warehouse, String credentials) {}
+
+    @Command(
+            name = "start",
+            description =
+                    "Starts three coordinators and the workers, or those that are down, and returns when they are ready.")
+    int start(
+            @Option(names = "--dir", required = true, paramLabel = "D", description = FOLDER) Path folder,
+            @Mixin SizeOptions options,
+            @Mixin Printer printer)
+            throws IOException {
+        Layout.Size size = options.orElse(new LocalCluster(folder).size());
+        LocalCluster cluster = LocalCluster.start(folder, size, List.of());
+        Started started = new Started(
+                cluster.folder().toString(),
+                cluster.layout().coordinators(),
+                size.workers(),
+                cluster.warehouse().toString(),
+                cluster.credentials().folder().toString());
+        printer.print(
+                started,
+                () ->
+                        "Ready: 3 coordinators, and workers: %d of %d slots and %s each.%nWeb page: http://%s/ (the password is in %s/token)"
+                                .formatted(
+                                        size.workers(),
+                                        size.slots(),
+                                        size.workerMemory(),
+                                        started.coordinators().getFirst(),
+                                        started.credentials()));
+        return Main.DONE;
+    }
+
+    @Command(name = "stop", description = "Stops the nodes. Published data and series stay.")
+    int stop(
+            @Option(names = "--dir", required = true, paramLabel = "D", description = FOLDER) Path folder,
+            @Mixin Printer printer)
+            throws IOException {
+        new LocalCluster(folder).stop();
+        printer.print(Map.of("stopped", true), () -> "Stopped.");
+        return Main.DONE;
+    }
+}

@@ -1,0 +1,101 @@
+package reckon.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import reckon.client.Client;
+import reckon.client.ClusterView;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+
+/** Which cluster a command talks to. */
+final class ClusterOptions {
+    static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "C",
+            description =
+                    "A local cluster's folder, or coordinators as HOST:PORT,HOST:PORT. Without it, a local cluster in your data folder is started and stopped.")
+    @Nullable
+    String cluster;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:RECKON_CREDENTIALS}",
+            description =
+                    "With addresses: the folder with the cluster's token and ca.pem. Default: RECKON_CREDENTIALS.")
+    @Nullable
+    Path credentials;
+
+    <T> T with(Duration patience, Function<Client, T> work) throws IOException {
+        Optional<LocalCluster> local = local();
+        if (local.isEmpty()) {
+            return work.apply(remote(String.valueOf(cluster), patience));
+        }
+        return cluster == null
+                ? withOwn(local.get(), work)
+                : work.apply(local.get().client(patience));
+    }
+
+    Optional<LocalCluster> local() throws IOException {
+        if (cluster == null) {
+            String data = System.getenv().getOrDefault("XDG_DATA_HOME", "");
+            String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+            return Optional.of(
+                    new LocalCluster(Path.of(data.isEmpty() ? home + "/.local/share" : data, "reckon", "cluster")));
+        }
+        boolean addresses = cluster.matches("[^/]*:[0-9]+") && !Files.isDirectory(Path.of(cluster));
+        return addresses ? Optional.empty() : Optional.of(new LocalCluster(Path.of(cluster)));
+    }
+
+    private Client remote(String addresses, Duration patience) {
+        if (credentials == null) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "a cluster given by addresses needs --credentials or RECKON_CREDENTIALS");
+        }
+        return new Client(
+                Arrays.stream(addresses.split(",")).map(Address::parse).toList(),
+                new Credentials(credentials),
+                patience);
+    }
+
+    /** Commands share the user's own cluster, and the last one to leave stops it unless a run goes on. */
+    private static <T> T withOwn(LocalCluster own, Function<Client, T> work) throws IOException {
+        Path lock = Files.createDirectories(own.folder()).resolve("users.lock");
+        try (FileChannel users = FileChannel.open(lock, CREATE, WRITE, READ)) {
+            try (var _ = users.lock(0, 1, true)) {
+                Layout.Size size = own.size();
+                return work.apply(
+                        LocalCluster.start(own.folder(), size, List.of()).client(PATIENCE));
+            } finally {
+                try (var alone = users.tryLock(0, 1, false)) {
+                    if (alone != null && own.storedLayout().isPresent() && isIdle(own)) {
+                        own.stop();
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean isIdle(LocalCluster own) {
+        return ClusterView.of(own.client(Duration.ZERO)).runs().valueStream().allMatch(Client::hasEnded);
+    }
+}

@@ -1,0 +1,128 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reckon.client.Client;
+import reckon.client.Endpoint;
+import reckon.coordinator.CoordinatorConfig;
+import reckon.coordinator.CoordinatorNode;
+import reckon.net.Address;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "coordinator", description = "Runs one coordinator in the foreground.", sortOptions = false)
+final class CoordinatorCommand implements Callable<Integer> {
+    private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(1);
+
+    static final class Membership {
+        @Option(names = "--id", paramLabel = "ID", description = "This coordinator's id among the members.")
+        @Nullable
+        String id;
+
+        @Option(
+                names = "--members",
+                split = ",",
+                paramLabel = "ID=HOST:PORT",
+                description = "All coordinators. Each uses PORT for HTTP, and the two ports after it.")
+        Map<String, String> members = new TreeMap<>();
+
+        @Mixin
+        NodeOptions node;
+
+        CoordinatorConfig config() {
+            SortedMap<String, Address> addresses = new TreeMap<>();
+            members.forEach((member, address) -> addresses.put(member, Address.parse(address)));
+            return new CoordinatorConfig(
+                    NodeOptions.required(id, "--id"), node.folder(), addresses, node.credentials());
+        }
+    }
+
+    @Mixin
+    Membership membership;
+
+    @Option(
+            names = "--warehouse",
+            paramLabel = "PLACE",
+            description = "A folder that every node shares, or an s3:// address.")
+    @Nullable
+    String warehouse;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        CoordinatorConfig config = membership.config();
+        String place = PipelineFile.absolute(NodeOptions.required(warehouse, "--warehouse"));
+        // There is no orderly stop to get wrong: a coordinator must survive being killed in any case.
+        try (var _ = new CoordinatorNode(config, place)) {
+            new CountDownLatch(1).await();
+        }
+        return Main.DONE;
+    }
+
+    @Command(
+            name = "init",
+            description =
+                    "Prepares a coordinator's folder for a new cluster. Never use it on a member of an existing one.")
+    int init(@Mixin Membership fresh) throws IOException {
+        Files.createDirectories(fresh.node.folder());
+        CoordinatorNode.initialize(fresh.config());
+        System.out.println("Initialised " + fresh.node.folder());
+        return Main.DONE;
+    }
+
+    @Command(
+            name = "replace",
+            description =
+                    "Swaps a lost coordinator for a new one, which is already running under a new id and address.")
+    int replace(
+            @Parameters(paramLabel = "OLD_ID") String oldId,
+            @Parameters(paramLabel = "NEW_ID") String newId,
+            @Parameters(paramLabel = "HOST:PORT") String address,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
+        Map<String, String> change = Map.of("old_id", oldId, "new_id", newId, "address", address);
+        JsonNode answer = cluster.with(REPAIR_PATIENCE, client -> client.post("/v1/coordinators/replace", change));
+        printer.print(answer, () -> newId + " has replaced " + oldId + ".");
+        return Main.DONE;
+    }
+
+    @Command(
+            name = "recover",
+            description = "Restarts a ledger that cannot form a majority safely, and catches it up from the warehouse.")
+    int recover(@Mixin ClusterOptions cluster, @Mixin Printer printer) throws IOException {
+        JsonNode answer = cluster.with(REPAIR_PATIENCE, client -> {
+            forceFirstThatAnswers(client);
+            return client.post("/v1/coordinators/catch-up", Map.of());
+        });
+        printer.print(
+                answer,
+                () -> "The ledger is in step with the warehouse. Runs learnt from it: "
+                        + answer.path("learnt_runs").asInt());
+        return Main.DONE;
+    }
+
+    private static void forceFirstThatAnswers(Client client) {
+        for (Endpoint endpoint : client.endpoints()) {
+            try {
+                Endpoint.Response response = endpoint.call("/v1/coordinators/recover", Map.of(), REPAIR_PATIENCE);
+                if (response.status() == 200) {
+                    return;
+                }
+                System.err.println(endpoint.address() + ": "
+                        + response.body().path("error").asString(""));
+            } catch (IOException e) {
+                System.err.println(endpoint.address() + ": " + e.getMessage());
+            }
+        }
+    }
+}

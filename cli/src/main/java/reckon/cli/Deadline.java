@@ -1,0 +1,47 @@
+package reckon.cli;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reckon.plan.ReckonException;
+
+/** The ways to write a deadline. */
+final class Deadline {
+    private static final Pattern SPAN = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]+)?)(ms|s|m|min|h|)");
+
+    private Deadline() {}
+
+    /** A span from now, the next such time of day, or a date and time, in the zone of {@code now} unless it has one. */
+    static Instant parse(String text, ZonedDateTime now) {
+        Matcher span = SPAN.matcher(text);
+        if (span.matches()) {
+            long unitMillis = switch (span.group(2)) {
+                case "ms" -> 1;
+                case "m", "min" -> 60_000;
+                case "h" -> 3_600_000;
+                default -> 1000;
+            };
+            return now.toInstant().plus(Duration.ofMillis(Math.round(Double.parseDouble(span.group(1)) * unitMillis)));
+        }
+        try {
+            if (!text.contains("T")) {
+                ZonedDateTime today = now.with(LocalTime.parse(text));
+                return (today.isAfter(now) ? today : today.plusDays(1)).toInstant();
+            }
+            return text.matches(".*T.*[Z+-].*")
+                    ? OffsetDateTime.parse(text).toInstant()
+                    : LocalDateTime.parse(text).atZone(now.getZone()).toInstant();
+        } catch (DateTimeParseException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "the deadline '" + text + "' is not like 90s, 15m, 06:00 or 2027-01-05T06:00Z",
+                    e);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reckon.example.NightWriter;
+import reckon.plan.ReckonException;
+
+@Command(name = "generate", description = "Writes a night of input for the settlement example.")
+final class GenerateCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "DIR", description = "Where to write it.")
+    Path folder;
+
+    @Mixin
+    NightOptions night;
+
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            description = "Write only the files of machine I of N, counted from 0.")
+    String share = "0/1";
+
+    @Option(names = "--copies", paramLabel = "N", description = "On how many machines each file lies. Default: 1.")
+    int copies = 1;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        NightWriter.Written written = NightWriter.write(night.night(), folder, night.format, share());
+        printer.print(
+                written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
+        return Main.DONE;
+    }
+
+    private NightWriter.Share share() {
+        String[] numbers = share.split("/");
+        if (!share.matches("[0-9]{1,6}/[0-9]{1,6}")
+                || Integer.parseInt(numbers[0]) >= Integer.parseInt(numbers[1])
+                || copies < 1) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "--share is I/N with I from 0 to N - 1, and --copies is at least 1");
+        }
+        return new NightWriter.Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), copies);
+    }
+}

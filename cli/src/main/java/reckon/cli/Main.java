@@ -1,0 +1,111 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import reckon.client.NoMajorityException;
+import reckon.plan.ReckonException;
+
+@Command(
+        name = "reckon",
+        description = "Runs batch SQL pipelines on a cluster, and publishes their tables whole or not at all.",
+        version = "Reckon 0.1.0",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:done",
+            "1:the run failed",
+            "2:bad usage or a bad pipeline",
+            "3:no majority could be reached, so the outcome is unknown; repeat the command with the same key"
+        })
+public final class Main {
+    static final int DONE = 0;
+    static final int FAILED = 1;
+    static final int USAGE = 2;
+    static final int UNKNOWN = 3;
+
+    private static final List<Class<?>> COMMANDS = List.of(
+            DemoCommand.class,
+            RunCommand.class,
+            ExplainCommand.class,
+            StatusCommand.class,
+            OutputCommand.class,
+            CancelCommand.class,
+            SeriesCommand.class,
+            ClusterCommand.class,
+            CoordinatorCommand.class,
+            WorkerCommand.class,
+            CredentialsCommand.class,
+            ReferenceCommand.class,
+            CompareCommand.class,
+            GenerateCommand.class,
+            BenchCommand.class);
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = ScopeType.INHERIT,
+            description = "Show this help.")
+    boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        CommandLine line = new CommandLine(new Main());
+        // Reading every command's options would cost each call a tenth of a second.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+        boolean json = List.of(arguments).contains("--json");
+        line.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpAutoWidth(true)
+                .setParameterExceptionHandler((wrong, _) -> {
+                    String help = wrong.getCommandLine().getCommandSpec().qualifiedName() + " --help";
+                    if (arguments.length == 0) {
+                        line.usage(System.err);
+                    }
+                    return report(USAGE, wrong.getMessage() + " (see `" + help + "`)", json);
+                })
+                .setExecutionExceptionHandler((failure, _, _) -> report(failure, json));
+        System.exit(line.execute(arguments));
+    }
+
+    private static int report(Exception failure, boolean json) {
+        return switch (failure) {
+            case NoMajorityException e -> report(UNKNOWN, e.getMessage(), json);
+            case ReckonException e ->
+                report(e.kind() == ReckonException.Kind.USAGE ? USAGE : FAILED, e.getMessage(), json);
+            case UncheckedIOException e when e.getCause() != null -> report(e.getCause(), json);
+            case FileSystemException e -> report(FAILED, e.getClass().getSimpleName() + ": " + e.getMessage(), json);
+            case IOException e -> report(FAILED, e.getMessage(), json);
+            default -> {
+                failure.printStackTrace(System.err);
+                yield report(FAILED, "internal error: " + failure, json);
+            }
+        };
+    }
+
+    private static int report(int exitCode, @Nullable String error, boolean json) {
+        System.err.println("reckon: " + error);
+        if (json) {
+            Map<String, String> answer = new LinkedHashMap<>();
+            answer.put("state", exitCode == UNKNOWN ? "unknown" : "failed");
+            answer.put("error", String.valueOf(error));
+            Printer.printJson(answer);
+        }
+        return exitCode;
+    }
+}

@@ -1,0 +1,42 @@
+package reckon.cli;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+
+/** What every node is started with. */
+final class NodeOptions {
+    @Option(names = "--dir", paramLabel = "DIR", description = "The folder for all of this node's own state.")
+    @Nullable
+    Path folder;
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            defaultValue = "${env:RECKON_CREDENTIALS}",
+            description = "The folder that `reckon credentials` made. Default: RECKON_CREDENTIALS.")
+    @Nullable
+    Path credentials;
+
+    Path folder() {
+        return required(folder, "--dir").toAbsolutePath().normalize();
+    }
+
+    Credentials credentials() {
+        if (credentials == null) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "a node does not listen without certificates: make them with `reckon credentials`, and give --credentials");
+        }
+        return new Credentials(credentials);
+    }
+
+    static <T> T required(@Nullable T value, String option) {
+        if (value == null) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the option " + option + " is missing");
+        }
+        return value;
+    }
+}

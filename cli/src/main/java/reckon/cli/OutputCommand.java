@@ -1,0 +1,41 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import reckon.client.Client;
+import reckon.plan.ReckonException;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "output", description = "Prints the folder of a published run, or its files on an object store.")
+final class OutputCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "K", description = "The run's key.")
+    String key;
+
+    @Mixin
+    ClusterOptions cluster;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        JsonNode output = cluster.with(ClusterOptions.PATIENCE, client -> client.get(Client.runPath(key) + "/output"))
+                .orElseThrow(() ->
+                        new ReckonException(ReckonException.Kind.DATA, "no run is published under the key " + key));
+        String place = output.path("output").asString();
+        printer.print(
+                output,
+                () -> place.startsWith("s3://")
+                        ? output.path("tables")
+                                .valueStream()
+                                .flatMap(JsonNode::valueStream)
+                                .map(JsonNode::asString)
+                                .collect(Collectors.joining("\n"))
+                        : place);
+        return Main.DONE;
+    }
+}

@@ -1,0 +1,23 @@
+package reckon.cli;
+
+import java.util.function.Supplier;
+import picocli.CommandLine.Option;
+import reckon.api.ApiJson;
+
+/** Prints a command's result, for people or for scripts. */
+final class Printer {
+    @Option(names = "--json", description = "Print the result as one JSON object.")
+    boolean json;
+
+    void print(Object result, Supplier<String> forPeople) {
+        if (json) {
+            printJson(result);
+        } else {
+            System.out.println(forPeople.get());
+        }
+    }
+
+    static void printJson(Object result) {
+        System.out.println(ApiJson.MAPPER.writeValueAsString(result));
+    }
+}

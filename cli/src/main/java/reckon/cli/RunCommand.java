@@ -1,0 +1,87 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import reckon.api.PipelineRequest;
+import reckon.client.Client;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "run",
+        description = "Runs a pipeline and publishes its tables. Ctrl-C only detaches.",
+        sortOptions = false)
+final class RunCommand implements Callable<Integer> {
+    @Option(
+            names = "--key",
+            required = true,
+            paramLabel = "K",
+            description = "The run's name. Repeating it attaches to that run or returns its result.")
+    String key;
+
+    @Mixin
+    PlanningOptions planning;
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "T",
+            description = "Fail unless committed by then: 90s, 15m, 06:00 or 2027-01-05T06:00Z.")
+    @Nullable
+    String deadline;
+
+    @Option(
+            names = "--again",
+            description = "Draw new numbers for SQL, variables and input that another key has billed.")
+    boolean again;
+
+    @Mixin
+    ClusterOptions cluster;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        Instant due = deadline == null ? null : Deadline.parse(deadline, ZonedDateTime.now(ZoneId.systemDefault()));
+        PipelineRequest request = planning.request(key, due, again);
+        JsonNode run = cluster.with(ClusterOptions.PATIENCE, client -> follow(client, request));
+        if (run.has("error")) {
+            System.err.println(
+                    "reckon: run " + key + " failed: " + run.path("error").asString());
+            if (printer.json) {
+                Printer.printJson(run);
+            }
+            return Main.FAILED;
+        }
+        printer.print(run, () -> describe(run));
+        return Main.DONE;
+    }
+
+    static JsonNode follow(Client client, PipelineRequest request) {
+        try (ProgressDisplay progress = new ProgressDisplay()) {
+            return client.run(request, progress);
+        }
+    }
+
+    static String describe(JsonNode run) {
+        return String.format(
+                Locale.ROOT,
+                "Published %s in %.2f s: %,d rows from %,d files, %d tasks in %d attempts, consensus rounds: %d, series: %d.%n%s",
+                run.path("key").asString(),
+                run.path("seconds").asDouble(0),
+                run.path("input_rows").asLong(0),
+                run.path("input_files").asLong(0),
+                run.path("tasks").asLong(0),
+                run.path("attempts").asLong(0),
+                run.path("rounds").asLong(0),
+                run.path("series").size(),
+                run.path("output").asString());
+    }
+}

@@ -1,0 +1,29 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import reckon.client.Client;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "series", description = "Manages series of numbers.")
+final class SeriesCommand {
+    @Command(
+            name = "start",
+            description =
+                    "Continues a series from an older system. Refused once the series exists, and while a run is numbering.")
+    int start(
+            @Parameters(paramLabel = "NAME", description = "The series.") String name,
+            @Parameters(paramLabel = "LAST", description = "The last number that the older system gave.") long last,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
+        Map<String, Object> start = Map.of("last", last);
+        JsonNode started = cluster.with(
+                ClusterOptions.PATIENCE, client -> client.post("/v1/series/" + Client.encode(name), start));
+        printer.print(started, () -> name + " continues after " + last + ".");
+        return Main.DONE;
+    }
+}

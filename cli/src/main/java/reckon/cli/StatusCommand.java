@@ -1,0 +1,91 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import reckon.client.ClusterView;
+import reckon.local.LocalCluster;
+import reckon.local.NodeProcess;
+
+@Command(name = "status", description = "Shows the nodes, the runs and the series.")
+final class StatusCommand implements Callable<Integer> {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    @Mixin
+    ClusterOptions cluster;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterView reported = cluster.with(PATIENCE, ClusterView::of);
+        ClusterView view =
+                cluster.local().map(local -> withProcesses(reported, local)).orElse(reported);
+        printer.print(view, () -> describe(view));
+        return Main.DONE;
+    }
+
+    /** A local cluster also knows the nodes that do not answer, and learns of a death at once. */
+    private static ClusterView withProcesses(ClusterView view, LocalCluster local) {
+        List<NodeProcess> processes = local.nodes();
+        List<String> coordinators = local.layout().coordinators();
+        List<ClusterView.Node> nodes = new ArrayList<>();
+        for (NodeProcess process : processes) {
+            Optional<ClusterView.Node> known = view.node(process.id());
+            boolean answers = known.map(ClusterView.Node::alive)
+                    .orElse(!view.majority() && process.role().equals("worker"));
+            nodes.add(new ClusterView.Node(
+                    process.id(),
+                    process.role(),
+                    known.map(ClusterView.Node::address).orElse(null),
+                    process.lastPid().orElse(null),
+                    process.folder().toString(),
+                    known.map(ClusterView.Node::leader).orElse(false),
+                    answers && process.process().isPresent(),
+                    known.map(ClusterView.Node::waitingFor).orElse(null)));
+        }
+        view.nodes().stream()
+                .filter(node -> !coordinators.contains(node.address()) && node.alive())
+                .filter(node ->
+                        processes.stream().noneMatch(process -> process.id().equals(node.id())))
+                .forEach(nodes::add);
+        return view.withNodes(nodes);
+    }
+
+    private static String describe(ClusterView view) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Nodes");
+        for (ClusterView.Node node : view.nodes()) {
+            String state = !node.alive()
+                    ? "down"
+                    : node.leader() ? "leader" : Objects.requireNonNullElse(node.waitingFor(), "up");
+            lines.add(String.format(
+                    Locale.ROOT, "  %-16s %-22s %s", node.id(), Objects.requireNonNullElse(node.address(), ""), state));
+        }
+        if (!view.majority()) {
+            lines.add("Runs and series are unknown: " + view.error());
+            return String.join("\n", lines);
+        }
+        lines.add("Runs");
+        view.runs()
+                .forEach(run -> lines.add(String.format(
+                        Locale.ROOT,
+                        "  %-24s %-10s %3.0f%%  %s",
+                        run.path("key").asString(),
+                        run.path("state").asString(),
+                        100 * run.path("progress").asDouble(0),
+                        run.path("error").asString(run.path("waiting_for").asString("")))));
+        lines.add("Series");
+        view.series()
+                .forEachEntry((name, last) -> lines.add(String.format(Locale.ROOT, "  %-24s %d", name, last.asLong())));
+        return String.join("\n", lines);
+    }
+}

@@ -1,0 +1,147 @@
+package reckon.client;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reckon.api.PipelineRequest;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Asks whichever coordinator leads. Every request is safe to repeat and is answered within a moment, if only with "not
+ * yet", so a paused leader costs one short time-out.
+ */
+public final class Client {
+    private static final String WAIT = "?wait=0.5";
+    private static final Duration SHORTEST_TIMEOUT = Duration.ofMillis(1200);
+    private static final Duration PAUSE = Duration.ofMillis(40);
+
+    private final List<Endpoint> endpoints = new ArrayList<>();
+    private final Credentials credentials;
+    private final Duration patience;
+    private int current;
+
+    /** @param patience for how long no leader may answer before the outcome is given up as unknown */
+    public Client(List<Address> coordinators, Credentials credentials, Duration patience) {
+        this.credentials = credentials;
+        this.patience = patience;
+        coordinators.forEach(this::indexOf);
+    }
+
+    public List<Endpoint> endpoints() {
+        return List.copyOf(endpoints);
+    }
+
+    /** Submits a run or attaches to it, and returns its last status. */
+    public JsonNode run(PipelineRequest request, Consumer<JsonNode> onProgress) {
+        JsonNode run = post("/v1/runs", request);
+        while (!hasEnded(run)) {
+            onProgress.accept(run);
+            // By id, since another client may start the key again as soon as this run has failed.
+            String path = runPath(run.path("key").asString()) + WAIT + "&id="
+                    + encode(run.path("run_id").asString());
+            run = call(path, null).orElseThrow(() -> new NoMajorityException("the ledger no longer knows the run"));
+        }
+        return run;
+    }
+
+    /** Empty when there is no such thing. */
+    public Optional<JsonNode> get(String path) {
+        return call(path, null);
+    }
+
+    public JsonNode post(String path, Object body) {
+        return tryPost(path, body)
+                .orElseThrow(
+                        () -> new ReckonException(ReckonException.Kind.USAGE, path + " is unknown to this cluster"));
+    }
+
+    /** Empty when there is no such thing. */
+    public Optional<JsonNode> tryPost(String path, Object body) {
+        return call(path + WAIT, body);
+    }
+
+    public static boolean hasEnded(JsonNode run) {
+        return List.of("published", "failed").contains(run.path("state").asString());
+    }
+
+    public static String runPath(String key) {
+        return "/v1/runs/" + encode(key);
+    }
+
+    public static String encode(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+
+    private Optional<JsonNode> call(String path, @Nullable Object body) {
+        Map<Address, String> troubles = new LinkedHashMap<>();
+        Duration timeout = SHORTEST_TIMEOUT;
+        long giveUp = System.nanoTime() + patience.toNanos();
+        for (int tries = 1; ; tries++) {
+            Endpoint endpoint = endpoints.get(current);
+            int next = (current + 1) % endpoints.size();
+            try {
+                Endpoint.Response response = endpoint.call(path, body, timeout);
+                String error = response.body().path("error").asString("HTTP " + response.status());
+                switch (response.status()) {
+                    case 200 -> {
+                        return Optional.of(response.body());
+                    }
+                    case 404 -> {
+                        return Optional.empty();
+                    }
+                    case 202 -> {
+                        next = current;
+                        giveUp = System.nanoTime() + patience.toNanos();
+                    }
+                    case 307 -> {
+                        next = indexOf(
+                                Address.parse(response.body().path("leader").asString()));
+                        troubles.put(endpoint.address(), error);
+                    }
+                    case 503 -> troubles.put(endpoint.address(), error);
+                    case 400, 401, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
+                    default -> throw new ReckonException(ReckonException.Kind.DATA, error);
+                }
+            } catch (SocketTimeoutException e) {
+                troubles.put(endpoint.address(), "no answer");
+                timeout = timeout.plus(timeout.dividedBy(2));
+            } catch (IOException e) {
+                troubles.put(endpoint.address(), String.valueOf(e.getMessage()));
+            }
+            current = next;
+            if (tries % endpoints.size() == 0) {
+                if (System.nanoTime() - giveUp > 0) {
+                    throw new NoMajorityException(String.join(
+                            "; ",
+                            troubles.entrySet().stream()
+                                    .map(trouble -> trouble.getKey() + ": " + trouble.getValue())
+                                    .toList()));
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private int indexOf(Address address) {
+        for (int i = 0; i < endpoints.size(); i++) {
+            if (endpoints.get(i).address().equals(address)) {
+                return i;
+            }
+        }
+        endpoints.add(new Endpoint(address, credentials));
+        return endpoints.size() - 1;
+    }
+}

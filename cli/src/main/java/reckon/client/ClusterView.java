@@ -1,0 +1,105 @@
+package reckon.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import reckon.api.ApiJson;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What `status` shows: each coordinator as it describes itself, and the rest as the leader does.
+ *
+ * @param error why there is no majority; runs and series are then empty
+ */
+public record ClusterView(boolean majority, @Nullable String error, List<Node> nodes, JsonNode runs, JsonNode series) {
+    private static final Duration TIMEOUT = Duration.ofMillis(1500);
+
+    /** @param waitingFor what keeps a coordinator from taking part */
+    public record Node(
+            String id,
+            String role,
+            @Nullable String address,
+            @Nullable Long pid,
+            @Nullable String dir,
+            boolean leader,
+            boolean alive,
+            @Nullable String waitingFor) {}
+
+    public static ClusterView of(Client client) {
+        List<CompletableFuture<Node>> asked =
+                client.endpoints().stream().map(ClusterView::ask).toList();
+        JsonNode status = ApiJson.MAPPER.createObjectNode();
+        String error = null;
+        try {
+            status = client.get("/v1/status").orElse(status);
+        } catch (NoMajorityException e) {
+            error = e.getMessage();
+        }
+        List<Node> nodes = new ArrayList<>();
+        for (CompletableFuture<Node> answer : asked) {
+            Node own = answer.join();
+            Optional<JsonNode> member = status.path("coordinators")
+                    .valueStream()
+                    .filter(known -> known.path("address").asString().equals(own.address()))
+                    .findFirst();
+            boolean leader =
+                    member.map(known -> known.path("leader").asBoolean()).orElse(false);
+            String id = member.map(known -> known.path("id").asString()).orElse(own.id());
+            nodes.add(new Node(
+                    id,
+                    own.role(),
+                    own.address(),
+                    own.pid(),
+                    own.dir(),
+                    leader,
+                    own.alive() || leader,
+                    own.waitingFor()));
+        }
+        status.path("workers")
+                .forEach(worker ->
+                        nodes.add(node(worker, "worker", worker.path("alive").asBoolean())));
+        return new ClusterView(
+                error == null,
+                error,
+                nodes,
+                status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
+                status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode());
+    }
+
+    public Optional<Node> node(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findFirst();
+    }
+
+    public ClusterView withNodes(List<Node> newNodes) {
+        return new ClusterView(majority, error, newNodes, runs, series);
+    }
+
+    private static CompletableFuture<Node> ask(Endpoint endpoint) {
+        String address = endpoint.address().toString();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return node(endpoint.call("/v1/node", null, TIMEOUT).body(), "coordinator", true);
+                    } catch (IOException e) {
+                        return new Node(address, "coordinator", address, null, null, false, false, null);
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private static Node node(JsonNode json, String role, boolean alive) {
+        return new Node(
+                json.path("id").asString(""),
+                role,
+                json.path("address").asString(null),
+                json.path("pid").asLong(0),
+                json.path("dir").asString(null),
+                false,
+                alive,
+                json.path("waiting_for").asString(null));
+    }
+}

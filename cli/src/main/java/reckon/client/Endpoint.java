@@ -1,0 +1,66 @@
+package reckon.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import reckon.api.ApiJson;
+import reckon.api.Https;
+import reckon.net.Address;
+import reckon.net.Credentials;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Single requests to one coordinator. HttpURLConnection, because it starts a quarter second sooner than HttpClient. */
+public final class Endpoint {
+    public record Response(int status, JsonNode body) {}
+
+    private final Address address;
+    private final String token;
+    private final @Nullable SSLSocketFactory tls;
+
+    public Endpoint(Address address, Credentials credentials) {
+        this.address = address;
+        token = credentials.token();
+        tls = Https.isNeeded(address) ? Https.client(credentials).getSocketFactory() : null;
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    /** A POST when there is a body, else a GET. */
+    public Response call(String path, @Nullable Object body, Duration timeout) throws IOException {
+        URI uri = URI.create((tls == null ? "http://" : "https://") + address + path);
+        HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(tls);
+            // The cluster's own authority vouches for no one but its nodes, whatever their hosts are called.
+            secure.setHostnameVerifier((_, _) -> true);
+        }
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout((int) timeout.toMillis());
+        connection.setReadTimeout((int) timeout.toMillis());
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        if (body != null) {
+            connection.setDoOutput(true);
+            connection.setRequestProperty("Content-Type", "application/json");
+            try (OutputStream request = connection.getOutputStream()) {
+                request.write(ApiJson.MAPPER.writeValueAsBytes(body));
+            }
+        }
+        int status = connection.getResponseCode();
+        try (InputStream response = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+            return new Response(
+                    status, ApiJson.MAPPER.readTree(response == null ? new byte[0] : response.readAllBytes()));
+        } catch (JacksonException e) {
+            throw new IOException(address + " did not answer as a coordinator does", e);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** A client of the HTTP API that follows the leader. */
+package reckon.client;

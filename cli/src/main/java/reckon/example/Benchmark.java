@@ -1,0 +1,68 @@
+package reckon.example;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import reckon.api.ApiJson;
+import reckon.local.Installation;
+import reckon.local.LocalCluster;
+import reckon.plan.ReckonException;
+import tools.jackson.databind.JsonNode;
+
+/** Times `reckon run` as a user would call it, with the CPU time of the client and of every node. */
+public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String> runArguments) {
+    private static final double CLOCK_TICKS_PER_SECOND = 100;
+
+    /** @param seconds from the client's start to its end */
+    public record Timing(double seconds, double cpuSeconds, JsonNode run) {}
+
+    public Timing run(String key) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(List.of(
+                "run",
+                "--json",
+                "--again",
+                "--key",
+                key,
+                "--cluster",
+                cluster.folder().toString()));
+        arguments.addAll(runArguments);
+        double cpuBefore = cpuSeconds();
+        long startNanos = System.nanoTime();
+        Process client = Installation.reckon(wrapper, arguments)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        byte[] printed = client.getInputStream().readAllBytes();
+        int exitCode = client.waitFor();
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        JsonNode run = ApiJson.MAPPER.readTree(printed);
+        if (exitCode != 0) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "the run failed: " + run.path("error").asString(""));
+        }
+        return new Timing(seconds, cpuSeconds() - cpuBefore, run);
+    }
+
+    private double cpuSeconds() throws IOException {
+        Duration nodes = cluster.nodes().stream()
+                .map(node -> node.process().flatMap(process -> process.info().totalCpuDuration()))
+                .flatMap(Optional::stream)
+                .reduce(Duration.ZERO, Duration::plus);
+        return nodes.toNanos() / 1e9 + endedChildrenSeconds();
+    }
+
+    /** Fields 16 and 17 of Linux's stat file. Other systems do not count the client. */
+    private static double endedChildrenSeconds() throws IOException {
+        Path stat = Path.of("/proc/self/stat");
+        if (!Files.exists(stat)) {
+            return 0;
+        }
+        String line = Files.readString(stat);
+        String[] fromThird = line.substring(line.lastIndexOf(')') + 2).split(" ");
+        return (Long.parseLong(fromThird[13]) + Long.parseLong(fromThird[14])) / CLOCK_TICKS_PER_SECOND;
+    }
+}

@@ -1,0 +1,92 @@
+package reckon.example;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A night of Harrowgate's input. Every row is a function of the seed and its position. */
+public record Night(long events, long seed, LocalDate day) {
+    public static final String USUAL_DAY = "2027-01-04";
+
+    private static final int DEPOTS = 900;
+    private static final int CARRIERS = 2000;
+    private static final int EVENTS_PER_SHIPMENT = 24;
+    private static final int EVENTS_PER_CUSTOMER = 5000;
+    private static final int ROWS_PER_FILE = 2_000_000;
+
+    /** @param name the path without its extension */
+    public record File(String name, String query) {}
+
+    public List<File> files() throws IOException {
+        List<File> files = new ArrayList<>();
+        String template = template("events");
+        double[] weights = IntStream.rangeClosed(1, DEPOTS)
+                .mapToDouble(depot -> 1 / Math.sqrt(depot))
+                .toArray();
+        long first = 0;
+        for (int depot = 1; depot <= DEPOTS; depot++) {
+            long end = (long) Math.rint(events * (sum(weights, depot) / sum(weights, DEPOTS)));
+            String code = String.format(Locale.ROOT, "%03d", depot);
+            for (long start = first; start < end; start += ROWS_PER_FILE) {
+                String name = String.format(Locale.ROOT, "events/depot-%s-%03d", code, (start - first) / ROWS_PER_FILE);
+                Map<String, Object> upload = Map.of(
+                        "depot",
+                        depot,
+                        "depot_code",
+                        code,
+                        "first",
+                        start,
+                        "end",
+                        Math.min(end, start + ROWS_PER_FILE));
+                files.add(new File(name, fill(template, upload)));
+            }
+            first = end;
+        }
+        files.add(new File("customers/customers", template("customers")));
+        files.add(new File("rates/rates", template("rates")));
+        return files;
+    }
+
+    private String template(String table) throws IOException {
+        Map<String, Object> values = new LinkedHashMap<>();
+        values.put("total", events);
+        values.put("originals", events * 95 / 100);
+        values.put("stride", stride());
+        values.put("slots", EVENTS_PER_SHIPMENT);
+        values.put("salt", (Math.floorMod(seed, 10007) + 1) * 68_719_476_767L);
+        values.put("day", day);
+        values.put("customers", Math.max(1000, events / EVENTS_PER_CUSTOMER));
+        values.put("carriers", CARRIERS);
+        Path file = Settlement.folder().resolve("night").resolve(table + ".sql");
+        return fill(Files.readString(file), values);
+    }
+
+    /** A step that visits every event once, scatters a shipment over depots and fits 63 bits. */
+    private long stride() {
+        long step = (long) (Math.min((double) events, 9e18 / events) * 0.6180339887);
+        while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(events)).equals(BigInteger.ONE)) {
+            step++;
+        }
+        return step;
+    }
+
+    private static double sum(double[] weights, int count) {
+        return IntStream.range(0, count).mapToDouble(i -> weights[i]).sum();
+    }
+
+    private static String fill(String template, Map<String, Object> values) {
+        String filled = template;
+        for (Map.Entry<String, Object> value : values.entrySet()) {
+            filled = filled.replace("{" + value.getKey() + "}", value.getValue().toString());
+        }
+        return filled;
+    }
+}

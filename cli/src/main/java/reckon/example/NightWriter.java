@@ -1,0 +1,81 @@
+package reckon.example;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import reckon.sql.Sql;
+
+/** Writes a night, or one machine's share of it. */
+public final class NightWriter {
+    /** The format of the events. Customers and rates are always Parquet. */
+    public enum Format {
+        PARQUET,
+        CSV
+    }
+
+    /** The files of one of several machines, when each file lies on {@code copies} of them. */
+    public record Share(int machine, int machines, int copies) {
+        public static final Share WHOLE = new Share(0, 1, 1);
+
+        /** A machine's files have their copies on many others, so that its loss is spread. */
+        boolean holds(int file) {
+            int offset = Math.floorMod(machine - file, machines);
+            return offset == 0
+                    || (machines > 1
+                            && new Random(file * 0x9E3779B97F4A7C15L)
+                                    .ints(1, machines)
+                                    .distinct()
+                                    .limit(Math.min(copies, machines) - 1L)
+                                    .anyMatch(other -> other == offset));
+        }
+    }
+
+    public record Written(int files, int filesOfNight) {}
+
+    private NightWriter() {}
+
+    public static Written write(Night night, Path folder, Format format, Share share) throws IOException {
+        List<Night.File> files = night.files();
+        List<Night.File> mine = IntStream.range(0, files.size())
+                .filter(share::holds)
+                .mapToObj(files::get)
+                .toList();
+        var next = new ConcurrentLinkedQueue<>(mine);
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(_ -> drain(next, folder, format));
+        return new Written(mine.size(), files.size());
+    }
+
+    private static void drain(Queue<Night.File> files, Path folder, Format eventFormat) {
+        Properties oneThread = new Properties();
+        oneThread.setProperty("threads", "1");
+        oneThread.setProperty("async_threads", "0");
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:", oneThread);
+                Statement statement = database.createStatement()) {
+            for (Night.File file = files.poll(); file != null; file = files.poll()) {
+                Format format = file.name().startsWith("events/") ? eventFormat : Format.PARQUET;
+                Path path = folder.resolve(file.name() + "." + format.name().toLowerCase(Locale.ROOT));
+                Files.createDirectories(path.getParent());
+                statement.execute(
+                        "COPY (" + file.query() + ") TO " + Sql.literal(path.toString()) + " (FORMAT " + format + ")");
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (SQLException e) {
+            throw new UncheckedIOException(new IOException(e.getMessage(), e));
+        }
+    }
+}

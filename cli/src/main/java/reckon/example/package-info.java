@@ -1,0 +1,2 @@
+/** The settlement example and its generated nights, for the demo and the benchmark. The engine knows none of it. */
+package reckon.example;

@@ -1,0 +1,63 @@
+package reckon.local;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import reckon.coordinator.Ports;
+
+/**
+ * What a local cluster consists of, as stored in its folder.
+ *
+ * @param coordinators their addresses
+ */
+public record Layout(int format, List<String> coordinators, Size size) {
+    private static final int FORMAT = 1;
+    private static final int COORDINATORS = 3;
+    /** Below the ports that the system hands out by itself, so that they are still free after a restart. */
+    private static final int LOWEST_PORT = 12_000;
+
+    private static final int HIGHEST_PORT = 32_000;
+
+    /** @param workerMemory as given to a worker's --memory */
+    public record Size(int workers, int slots, String workerMemory) {
+        /** Two slots a worker, and up to four workers. */
+        public static Size forThisMachine() {
+            int cores = Runtime.getRuntime().availableProcessors();
+            int workers = Math.clamp(cores / 2, 2, 4);
+            return new Size(workers, Math.clamp(cores / workers, 1, 2), "2g");
+        }
+    }
+
+    static Layout onFreePorts(Size size) throws IOException {
+        int ports = COORDINATORS * Ports.COUNT;
+        for (int attempt = 0; attempt < 100; attempt++) {
+            int first = LOWEST_PORT + ports * ThreadLocalRandom.current().nextInt((HIGHEST_PORT - LOWEST_PORT) / ports);
+            if (areFree(first, ports)) {
+                List<String> coordinators = new ArrayList<>();
+                for (int port = first; port < first + ports; port += Ports.COUNT) {
+                    coordinators.add("127.0.0.1:" + port);
+                }
+                return new Layout(FORMAT, coordinators, size);
+            }
+        }
+        throw new IOException("found no free ports");
+    }
+
+    Layout withSize(Size newSize) {
+        return new Layout(format, coordinators, newSize);
+    }
+
+    private static boolean areFree(int first, int count) {
+        for (int port = first; port < first + count; port++) {
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                // Binding it was the test.
+            } catch (IOException e) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

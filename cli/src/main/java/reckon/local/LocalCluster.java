@@ -1,0 +1,172 @@
+package reckon.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reckon.api.ApiJson;
+import reckon.client.Client;
+import reckon.net.Address;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.plan.ReckonException;
+
+/** Three coordinators and some workers on loopback, with everything that they keep under one folder. */
+public final class LocalCluster {
+    private static final Duration GRACE = Duration.ofSeconds(3);
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private final Path folder;
+
+    public LocalCluster(Path folder) throws IOException {
+        this.folder = Files.exists(folder)
+                ? folder.toRealPath()
+                : folder.toAbsolutePath().normalize();
+    }
+
+    public Path folder() {
+        return folder;
+    }
+
+    public Path warehouse() {
+        return folder.resolve("warehouse");
+    }
+
+    public Credentials credentials() {
+        return new Credentials(folder.resolve("credentials"));
+    }
+
+    public Optional<Layout> storedLayout() {
+        return Optional.of(layoutFile())
+                .filter(Files::exists)
+                .map(file -> ApiJson.MAPPER.readValue(file, Layout.class));
+    }
+
+    public Layout layout() {
+        return storedLayout()
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        folder + " holds no cluster: `reckon cluster start --dir DIR` makes one"));
+    }
+
+    /** As stored, or else the usual one. */
+    public Layout.Size size() {
+        return storedLayout().map(Layout::size).orElseGet(Layout.Size::forThisMachine);
+    }
+
+    public Client client(Duration patience) {
+        return new Client(layout().coordinators().stream().map(Address::parse).toList(), credentials(), patience);
+    }
+
+    public List<NodeProcess> coordinators() {
+        return nodes("coordinator", layout().coordinators().size());
+    }
+
+    public List<NodeProcess> workers() {
+        return nodes("worker", layout().size().workers());
+    }
+
+    public List<NodeProcess> nodes() {
+        return Stream.concat(coordinators().stream(), workers().stream()).toList();
+    }
+
+    /**
+     * Starts the nodes that are down, and returns when all are ready.
+     *
+     * @param wrapper a command to start each node with, or nothing
+     */
+    public static LocalCluster start(Path folder, Layout.Size size, List<String> wrapper) throws IOException {
+        LocalCluster cluster = new LocalCluster(Files.createDirectories(folder));
+        try (FileChannel turn = FileChannel.open(folder.resolve("start.lock"), CREATE, WRITE);
+                var _ = turn.lock()) {
+            cluster.startNodes(size, wrapper);
+        }
+        return cluster;
+    }
+
+    public void stop() {
+        stop(nodes());
+    }
+
+    private void startNodes(Layout.Size size, List<String> wrapper) throws IOException {
+        if (!Files.exists(credentials().folder())) {
+            Certificates.create(credentials().folder(), List.of());
+        }
+        Optional<Layout> stored = storedLayout();
+        Layout layout = stored.isPresent() ? stored.get().withSize(size) : Layout.onFreePorts(size);
+        if (stored.isPresent()) {
+            stop(workers().stream().skip(size.workers()).toList());
+        } else {
+            new LocalCoordinators(nodes("coordinator", layout.coordinators().size()), layout).initialize(credentials());
+        }
+        Path draft = Files.write(
+                folder.resolve("cluster.json.new"),
+                ApiJson.MAPPER.writeValueAsBytes(layout),
+                CREATE,
+                WRITE,
+                TRUNCATE_EXISTING,
+                SYNC);
+        Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+        for (NodeProcess node : nodes()) {
+            if (node.process().isEmpty()) {
+                node.start(wrapper, options(node, layout));
+            }
+        }
+        new Readiness(this).await();
+    }
+
+    private List<String> options(NodeProcess node, Layout layout) {
+        Stream<String> own = node.role().equals("worker")
+                ? Stream.of(
+                        "--coordinators",
+                        String.join(",", layout.coordinators()),
+                        "--machine",
+                        node.id(),
+                        "--slots",
+                        Integer.toString(layout.size().slots()),
+                        "--memory",
+                        layout.size().workerMemory())
+                : Stream.of(
+                        "--members",
+                        new LocalCoordinators(coordinators(), layout).asOption(),
+                        "--warehouse",
+                        warehouse().toString());
+        return Stream.concat(Stream.of("--credentials", credentials().folder().toString()), own)
+                .toList();
+    }
+
+    private static void stop(List<NodeProcess> nodes) {
+        nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+        long killAt = System.nanoTime() + GRACE.toNanos();
+        while (nodes.stream().anyMatch(node -> node.process().isPresent())) {
+            if (System.nanoTime() - killAt > GRACE.multipliedBy(10).toNanos()) {
+                throw new ReckonException(ReckonException.Kind.TRANSIENT, "some nodes did not end, even when killed");
+            } else if (System.nanoTime() - killAt > 0) {
+                nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroyForcibly));
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private List<NodeProcess> nodes(String role, int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> new NodeProcess(folder, role + "-" + number, role))
+                .toList();
+    }
+
+    private Path layoutFile() {
+        return folder.resolve("cluster.json");
+    }
+}

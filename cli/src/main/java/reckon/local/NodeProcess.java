@@ -1,0 +1,61 @@
+package reckon.local;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** One node of a local cluster. Its process id and its log lie outside its own folder, which may be wiped. */
+public record NodeProcess(Path cluster, String id, String role) {
+    /** Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. */
+    private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";
+
+    public Path folder() {
+        return cluster.resolve("nodes").resolve(id);
+    }
+
+    public Path log() {
+        return cluster.resolve("logs").resolve(id + ".log");
+    }
+
+    public Optional<Long> lastPid() {
+        try {
+            return Optional.of(Files.readString(pidFile()).strip())
+                    .filter(pid -> !pid.isEmpty())
+                    .map(Long::valueOf);
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A process id can be used again, so the process must also name this node's folder. */
+    public Optional<ProcessHandle> process() {
+        return lastPid()
+                .flatMap(ProcessHandle::of)
+                .filter(process -> process.info().commandLine().orElse("").contains(folder() + " "));
+    }
+
+    void start(List<String> wrapper, List<String> options) throws IOException {
+        Files.createDirectories(log().getParent());
+        Files.createDirectories(pidFile().getParent());
+        List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log().toString()));
+        detached.addAll(wrapper);
+        List<String> arguments = new ArrayList<>(List.of(role, "--dir", folder().toString(), "--id", id));
+        arguments.addAll(options);
+        Process starter = Installation.reckon(detached, arguments)
+                .directory(cluster.toFile())
+                .start();
+        Files.writeString(pidFile(), new String(starter.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
+    }
+
+    private Path pidFile() {
+        return cluster.resolve("pids").resolve(id);
+    }
+}

@@ -1,0 +1,65 @@
+package reckon.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import reckon.client.ClusterView;
+import reckon.plan.ReckonException;
+
+/** Waits until every node of a local cluster takes part in it. */
+final class Readiness {
+    private static final Duration LIMIT = Duration.ofSeconds(90);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int LOG_LINES = 5;
+
+    private final LocalCluster cluster;
+
+    Readiness(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void await() throws IOException {
+        List<NodeProcess> nodes = cluster.nodes();
+        long giveUp = System.nanoTime() + LIMIT.plusSeconds(nodes.size()).toNanos();
+        while (true) {
+            LockSupport.parkNanos(POLL.toNanos());
+            for (NodeProcess node : nodes) {
+                if (node.process().isEmpty()) {
+                    List<String> log = Files.readAllLines(node.log());
+                    throw failure(
+                            node,
+                            "ended:\n"
+                                    + String.join("\n", log.subList(Math.max(0, log.size() - LOG_LINES), log.size())));
+                }
+            }
+            ClusterView view = ClusterView.of(cluster.client(Duration.ZERO));
+            Optional<NodeProcess> late =
+                    nodes.stream().filter(node -> !isReady(node, view)).findFirst();
+            if (late.isEmpty()) {
+                return;
+            }
+            if (System.nanoTime() - giveUp > 0) {
+                String why = view.node(late.get().id())
+                        .map(ClusterView.Node::waitingFor)
+                        .orElse("see " + late.get().log());
+                throw failure(late.get(), "is not ready: " + why);
+            }
+        }
+    }
+
+    private static boolean isReady(NodeProcess process, ClusterView view) {
+        return view.majority()
+                && view.node(process.id())
+                        .filter(node -> node.alive()
+                                && node.waitingFor() == null
+                                && process.lastPid().equals(Optional.ofNullable(node.pid())))
+                        .isPresent();
+    }
+
+    private static ReckonException failure(NodeProcess node, String what) {
+        return new ReckonException(ReckonException.Kind.TRANSIENT, node.id() + " " + what);
+    }
+}
