@@ -15,6 +15,7 @@ public enum Rule {
     SIMPLIFY("Folds constants and merges projections"),
     SIMPLIFY_JOINS("Turns subquery tests into semi and anti joins, and outer joins into inner ones"),
     ORDER_JOINS("Orders joins by cost, and holds the smaller side in memory"),
+    RANK_BEFORE_JOIN("Ranks rows before a join that only looks up their partition's key"),
     NARROW_ROWS("Evaluates early the expressions that make rows smaller"),
     SIEVE_JOINS("Drops rows that cannot match a selective join before they are sent"),
     SEAL_KEYED_STEPS("A keyed dedup or window waits for its own producers, and needs no agreement"),

@@ -26,6 +26,11 @@ public final class UniqueKeys {
         pipeline.steps().forEach(step -> steps.put(step.name(), step.body()));
     }
 
+    /** Adds a step that the pipeline did not have. */
+    public void define(String step, Rel body) {
+        steps.put(step, body);
+    }
+
     public boolean isUniqueOn(Rel rel, Collection<Column> columns) {
         return of(rel).stream().anyMatch(columns::containsAll);
     }

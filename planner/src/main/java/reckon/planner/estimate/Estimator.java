@@ -53,6 +53,12 @@ public final class Estimator {
         joins = new JoinEstimates(keyCounts, selectivity);
     }
 
+    /** Adds a step that the pipeline did not have. */
+    public void define(String step, Rel body) {
+        steps.put(step, body);
+        uniqueKeys.define(step, body);
+    }
+
     public double rows(Rel rel) {
         return estimate(rel).rows();
     }

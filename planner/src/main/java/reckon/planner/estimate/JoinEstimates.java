@@ -8,10 +8,13 @@ import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.planner.estimate.Estimate.Values;
 
-/** The size of a join, assuming that the side with fewer keys has only keys that the other has too. */
+/** The size of a join, assuming that keys are equally frequent. */
 final class JoinEstimates {
     /** Anti joins look for exceptions, and there usually are some. */
     private static final double MIN_UNMATCHED_SHARE = 0.05;
+
+    /** A join that keeps more than this differs from one that keeps all by less than the estimates do. */
+    private static final double MAX_SELECTIVE_SHARE = 0.5;
 
     private final KeyCounts keyCounts;
     private final Selectivity selectivity;
@@ -26,7 +29,7 @@ final class JoinEstimates {
         List<Column> rightKeys = join.rightKeys();
         double leftDistinct = keyCounts.distinct(left, leftKeys);
         double rightDistinct = keyCounts.distinct(right, rightKeys);
-        double domain = Math.max(domain(left, leftKeys, leftDistinct), domain(right, rightKeys, rightDistinct));
+        double domain = domain(left, leftKeys, right, rightKeys);
         Estimate leftMatched = matched(left, leftKeys, rightDistinct / domain, leftDistinct);
         Estimate rightMatched = matched(right, rightKeys, leftDistinct / domain, rightDistinct);
         Estimate pairs = beside(leftMatched, rightMatched, left.rows() * right.rows() / domain);
@@ -55,21 +58,31 @@ final class JoinEstimates {
     Estimate sieve(Estimate input, List<Column> keys, Estimate other, List<Column> otherKeys) {
         double distinct = keyCounts.distinct(input, keys);
         double otherDistinct = keyCounts.distinct(other, otherKeys);
-        double domain = Math.max(domain(input, keys, distinct), domain(other, otherKeys, otherDistinct));
+        double domain = domain(input, keys, other, otherKeys);
         return matched(input, keys, otherDistinct / domain, distinct);
     }
 
     /**
-     * The keys that a side had before its filters. Two sides that were filtered independently hold unrelated parts of
-     * them, so that the smaller part does not lie within the larger.
+     * The keys that the sides draw on. Sides that were filtered by other columns hold unrelated parts of all keys. A side
+     * that was matched on these keys before, as by a sieve, may well hold just those of the other.
      */
-    private double domain(Estimate side, List<Column> keys, double distinct) {
-        return Math.max(distinct, keyCounts.unfilteredDistinct(side, keys));
+    private double domain(Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
+        double present = Math.max(keyCounts.distinct(left, leftKeys), keyCounts.distinct(right, rightKeys));
+        if (wasMatched(left, leftKeys) || wasMatched(right, rightKeys)) {
+            return present;
+        }
+        return Math.max(
+                present,
+                Math.max(keyCounts.unfilteredDistinct(left, leftKeys), keyCounts.unfilteredDistinct(right, rightKeys)));
+    }
+
+    private static boolean wasMatched(Estimate side, List<Column> keys) {
+        return keys.stream().anyMatch(key -> Double.isFinite(side.of(key).maxDistinct()));
     }
 
     private static Estimate matched(Estimate side, List<Column> keys, double share, double distinct) {
         Estimate matched = side.resized(side.rows() * share);
-        for (Column key : keys) {
+        for (Column key : share < MAX_SELECTIVE_SHARE ? keys : List.<Column>of()) {
             matched = matched.with(key, matched.of(key).cappedAt(Math.max(1, distinct * share)));
         }
         return matched;

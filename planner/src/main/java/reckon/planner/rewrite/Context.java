@@ -88,6 +88,10 @@ final class Context {
         return new Estimator(pipeline, statistics);
     }
 
+    Prices prices(Pipeline pipeline) {
+        return new Prices(pipeline.sources(), estimator(pipeline), options.cluster());
+    }
+
     String newStepName(String parent, String purpose) {
         String name = parent + " (" + purpose + ")";
         for (int i = 2; !stepNames.add(name.toLowerCase(Locale.ROOT)); i++) {

@@ -61,9 +61,15 @@ public final class Rewriter {
 
     private void reduceCost() {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(Rule.RANK_BEFORE_JOIN, RankBeforeJoin::apply);
+        run(Rule.ORDER_JOINS, SinkSemiJoins::apply);
         run(OrderJoins::apply);
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(Rule.NARROW_ROWS, NarrowRows::apply);
         run(Rule.SHARE_EQUAL_STEPS, ShareEqualSteps::apply);
+        run(FreshIds::apply);
+        run(Rule.REDUCE_BY_KEY, ReduceByKey::apply);
+        run(Rule.SIEVE_JOINS, SieveJoins::apply);
     }
 
     private void finish() {

@@ -10,24 +10,24 @@ import reckon.plan.SourceSpec;
 import reckon.planner.PlanOptions;
 
 /** What work costs on one core, in seconds. The figures are rough: they choose between plans that differ severalfold. */
-final class Costs {
+public final class Costs {
     /** Each way, for each core of a worker. */
-    static final double WIRE_BYTES_PER_SECOND = 75e6;
+    public static final double WIRE_BYTES_PER_SECOND = 75e6;
 
     /** Encoding a page, or decoding it. */
-    static final double CODEC_BYTES_PER_SECOND = 1.5e9;
+    public static final double CODEC_BYTES_PER_SECOND = 1.5e9;
 
     static final double DISK_BYTES_PER_SECOND = 300e6;
     static final double TASK_SECONDS = 0.003;
     static final double BLOCK_SECONDS = 5e-6;
 
     /** From the end of a stage's last task to the start of its readers. */
-    static final double STAGE_SECONDS = 0.01;
+    public static final double STAGE_SECONDS = 0.01;
 
     static final double ROUND_SECONDS = 0.005;
-    static final double FILE_OPEN_SECONDS = 0.0003;
+    public static final double FILE_OPEN_SECONDS = 0.0003;
     static final double FILE_WRITE_SECONDS = 0.005;
-    static final double BUILD_ROW_SECONDS = 60e-9;
+    public static final double BUILD_ROW_SECONDS = 60e-9;
     static final double PROBE_ROW_SECONDS = 25e-9;
     static final double WRITE_ROW_SECONDS = 300e-9;
 
@@ -37,7 +37,7 @@ final class Costs {
     private Costs() {}
 
     /** Reading some columns of all of a source's rows, without opening its files. */
-    static double scanSeconds(Source source, List<Column> columns) {
+    public static double scanSeconds(Source source, List<Column> columns) {
         if (source.spec().format() == SourceSpec.Format.CSV) {
             return source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum() / CSV_BYTES_PER_SECOND;
         }
@@ -50,7 +50,7 @@ final class Costs {
     }
 
     /** For each row of its first input. A join also pays for building on its second. */
-    static double rowSeconds(Rel operator) {
+    public static double rowSeconds(Rel operator) {
         return switch (operator) {
             case Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _, Rel.Union _ -> 0;
             case Rel.Project project ->
@@ -73,7 +73,7 @@ final class Costs {
     }
 
     /** What a worker's link carries in a second. */
-    static double workerBytesPerSecond(PlanOptions.Cluster cluster) {
+    public static double workerBytesPerSecond(PlanOptions.Cluster cluster) {
         return WIRE_BYTES_PER_SECOND * cluster.slots() / cluster.workers();
     }
 

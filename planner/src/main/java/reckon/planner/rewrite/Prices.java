@@ -1,0 +1,87 @@
+package reckon.planner.rewrite;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.planner.PlanOptions.Cluster;
+import reckon.planner.estimate.Estimator;
+import reckon.planner.stage.Costs;
+
+/** What parts of a pipeline add to a run before it is cut into stages: seconds, with work spread over all slots. */
+record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
+    private static final double SIEVE_PROBE_SECONDS = 10e-9;
+    /** A sieve adds two stages, and the scan behind it cannot start before their slowest task has ended. */
+    private static final double SIEVE_WAIT_SECONDS = 5 * Costs.STAGE_SECONDS;
+    /** The share of a worker's memory that a sieve may take. */
+    private static final double SIEVE_MEMORY_SHARE = 0.15;
+
+    /** Scanning once more what the operator needs for the given columns. */
+    double rescan(Rel rel, Collection<Column> columns) {
+        if (rel instanceof Rel.Scan scan) {
+            Source source = sources.get(scan.source());
+            double seconds = Costs.scanSeconds(
+                    source, scan.columns().stream().filter(columns::contains).toList());
+            return (seconds + source.files().size() * Costs.FILE_OPEN_SECONDS) / cluster.slots();
+        }
+        Set<Column> needed = Liveness.needs(rel, new HashSet<>(columns));
+        return rel.inputs().stream().mapToDouble(input -> rescan(input, needed)).sum();
+    }
+
+    /** Sending rows by key and finding each one's key on arrival. */
+    double exchange(double rows, double rowBytes) {
+        double perByte = (1 - 1.0 / cluster.workers()) / Costs.WIRE_BYTES_PER_SECOND + 2 / Costs.CODEC_BYTES_PER_SECOND;
+        return rows * (Costs.BUILD_ROW_SECONDS + rowBytes * perByte) / cluster.slots();
+    }
+
+    double exchange(Rel rel) {
+        return exchange(estimator.rows(rel), estimator.rowBytes(rel));
+    }
+
+    /** Sending a sieve, and trying rows on it. */
+    double sieve(double keys, double probedRows) {
+        double bytes = keys * Estimator.SIEVE_BYTES_PER_KEY;
+        double workerMemoryBytes = (double) cluster.memoryBytesPerSlot() * cluster.slots() / cluster.workers();
+        return bytes > SIEVE_MEMORY_SHARE * workerMemoryBytes
+                ? Double.POSITIVE_INFINITY
+                : SIEVE_WAIT_SECONDS + broadcast(bytes) + probedRows * SIEVE_PROBE_SECONDS / cluster.slots();
+    }
+
+    /** The operator and all below it, apart from scans and sieves. */
+    double work(Rel rel) {
+        if (rel.inputs().isEmpty()) {
+            return 0;
+        }
+        Rel input = rel.inputs().getFirst();
+        if (rel instanceof Rel.Sieve) {
+            return work(input);
+        }
+        double seconds = estimator.rows(input) * Costs.rowSeconds(rel) / cluster.slots();
+        if (rel instanceof Rel.Join join) {
+            Rel right = join.right();
+            seconds += exchange(right)
+                    + Math.min(
+                            exchange(input),
+                            broadcast(estimator.bytes(right)) + estimator.rows(right) * Costs.BUILD_ROW_SECONDS);
+        } else if (rel instanceof Rel.Aggregate) {
+            seconds += exchange(
+                    Math.min(estimator.rows(input), estimator.rows(rel) * cluster.slots()), estimator.rowBytes(rel));
+        } else if (rel instanceof Rel.Dedup || rel instanceof Rel.Window) {
+            seconds += exchange(input);
+        }
+        return seconds + rel.inputs().stream().mapToDouble(this::work).sum();
+    }
+
+    /** Every worker receives all of it, so more workers do not make it cheaper. */
+    private double broadcast(double bytes) {
+        return bytes / Costs.workerBytesPerSecond(cluster);
+    }
+
+    static String text(double seconds) {
+        return Double.isInfinite(seconds) ? "too large for a worker" : String.format(Locale.ROOT, "%.2f s", seconds);
+    }
+}
