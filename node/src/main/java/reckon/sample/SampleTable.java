@@ -29,6 +29,9 @@ import reckon.sql.SqlWriter;
 final class SampleTable {
     private static final Logger LOG = LoggerFactory.getLogger(SampleTable.class);
 
+    /** A sample from one place counts as this many, so that a frequent key is still seen several times. */
+    private static final int STRETCHES = 4;
+
     /** @param span how many values lie between the least and the greatest, or infinity */
     record Hashed(long[] hashes, double span) {}
 
@@ -81,8 +84,9 @@ final class SampleTable {
         return places.length();
     }
 
-    boolean inOnePlace(int row, int otherRow) {
-        return places.charAt(row) == places.charAt(otherRow);
+    /** Whether a key may be in both rows just because its rows were written together. */
+    boolean areNear(int row, int laterRow) {
+        return places.charAt(row) == places.charAt(laterRow) && laterRow - row < rows() / STRETCHES;
     }
 
     OptionalDouble textBytes(String field) {

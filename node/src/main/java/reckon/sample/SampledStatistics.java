@@ -95,12 +95,12 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
     private static final class Tally {
         int rows;
         int sightings;
+        int sightedAtRow;
     }
 
     private static KeySample count(SampleTable table, List<SampleTable.Hashed> columns, BitSet rows) {
         Map<Long, Tally> tallies = HashMap.newHashMap(rows.cardinality());
-        Tally previous = null;
-        int previousRow = 0;
+
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
             long key = 0;
             for (SampleTable.Hashed column : columns) {
@@ -108,11 +108,10 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
             }
             Tally tally = tallies.computeIfAbsent(key, _ -> new Tally());
             tally.rows++;
-            if (!tally.equals(previous) || !table.inOnePlace(previousRow, row)) {
+            if (tally.sightings == 0 || !table.areNear(tally.sightedAtRow, row)) {
                 tally.sightings++;
+                tally.sightedAtRow = row;
             }
-            previous = tally;
-            previousRow = row;
         }
         long sightings = 0;
         long once = 0;

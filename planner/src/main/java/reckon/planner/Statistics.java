@@ -39,8 +39,8 @@ public interface Statistics {
     OptionalDouble textBytes(int source, String field);
 
     /**
-     * How often keys repeat in a sample. Samples are stretches of files, and a sorted file repeats a key in neighbouring
-     * rows however rare it is. So neighbours with one key count as one sighting.
+     * How often keys repeat in a sample. Samples are stretches of files, and files often keep the rows of a key
+     * together however rare it is. So rows with one key that lie near each other count as one sighting.
      *
      * @param seenOnce the keys with one sighting
      * @param hottestRows the rows of the most frequent key

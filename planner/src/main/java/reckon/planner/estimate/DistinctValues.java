@@ -7,6 +7,8 @@ final class DistinctValues {
     /** Sightings beyond this multiple of what even frequencies explain show that the keys are skewed. */
     private static final double SKEW_THRESHOLD = 1.25;
 
+    private static final double MOSTLY_NEW = 0.9;
+
     private DistinctValues() {}
 
     /** @param rows all rows of the kind that was sampled */
@@ -16,8 +18,8 @@ final class DistinctValues {
         }
         double once = sample.seenOnce();
         double ceiling = ceiling(sample, rows);
-        // One or two repeats may be duplicates that happen to lie close together, and say nothing of the rest.
-        if (sample.seenTwice() <= 2 && once > 0.9 * sample.distinct()) {
+        // A few repeats are no evidence: two sampled stretches that happen to cover the same keys make hundreds.
+        if (once > MOSTLY_NEW * sample.distinct()) {
             return ceiling;
         }
         // Chao's estimator is right for even frequencies, and a lower bound otherwise.

@@ -2,9 +2,12 @@ package reckon.planner.estimate;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
@@ -22,6 +25,8 @@ final class JoinedFields {
         }
     }
 
+    record Partner(int source, List<Expr> fields) {}
+
     private final Map<String, Rel> steps;
     private final Map<Field, List<Field>> partners = new HashMap<>();
 
@@ -34,8 +39,23 @@ final class JoinedFields {
         });
     }
 
-    List<Field> partners(Field field) {
-        return partners.getOrDefault(field, List.of());
+    /** The sources that have a partner for each of the fields. */
+    List<Partner> partners(int source, List<Expr> fields) {
+        Map<Integer, List<Expr>> found = new TreeMap<>();
+        for (Expr field : fields) {
+            List<Field> others = field instanceof Expr.Ref ref
+                    ? partners.getOrDefault(Field.of(source, ref.column()), List.of())
+                    : List.of();
+            Set<Integer> seen = new HashSet<>();
+            others.stream()
+                    .filter(other -> seen.add(other.source()))
+                    .forEach(other -> found.computeIfAbsent(other.source(), _ -> new ArrayList<>())
+                            .add(other.column().ref()));
+        }
+        return found.entrySet().stream()
+                .filter(entry -> entry.getValue().size() == fields.size())
+                .map(entry -> new Partner(entry.getKey(), entry.getValue()))
+                .toList();
     }
 
     private void link(Rel.Join join, Rel.JoinKey key) {

@@ -14,7 +14,6 @@ import reckon.planner.Statistics.KeySample;
 import reckon.planner.estimate.Estimate.Origin;
 import reckon.planner.estimate.Estimate.Rows;
 import reckon.planner.estimate.Estimate.Values;
-import reckon.planner.estimate.JoinedFields.Field;
 
 /** The number of distinct keys among an operator's rows, and the share of the most frequent one. */
 final class KeyCounts {
@@ -57,8 +56,7 @@ final class KeyCounts {
         if (groups.size() != 1 || !groups.containsValue(keys)) {
             return 1;
         }
-        int source = groups.keySet().iterator().next().source();
-        Rows all = new Rows(0, source, Expr.Literal.TRUE, rows(source), false);
+        Rows all = whole(groups.keySet().iterator().next().source());
         return sample(all, values(estimate, keys)).isPresent() ? sampledDistinct(all, values(estimate, keys)) : 1;
     }
 
@@ -116,23 +114,33 @@ final class KeyCounts {
         }
         double passing = passing(rows);
         double distinct = DistinctValues.estimate(sample.get(), passing);
-        if (keys.size() == 1 && keys.getFirst() instanceof Expr.Ref ref) {
-            double ceiling = DistinctValues.ceiling(sample.get(), passing);
-            distinct = joinedDistinct(Field.of(rows.source(), ref.column()))
-                    .filter(known -> known >= sample.get().distinct())
-                    .map(known -> Math.min(known, ceiling))
-                    .orElse(distinct);
+        if (keys.size() > 1) {
+            Rows all = rows.withCount(passing);
+            distinct = Math.min(
+                    distinct,
+                    keys.stream()
+                            .mapToDouble(key -> sampledDistinct(all, List.of(key)))
+                            .reduce(1, (a, b) -> a * b));
+        }
+        double ceiling = DistinctValues.ceiling(sample.get(), passing);
+        distinct = joinedDistinct(rows.source(), keys)
+                .filter(known -> known >= sample.get().distinct())
+                .map(known -> Math.min(known, ceiling))
+                .orElse(distinct);
+        // Few sampled rows pass a narrow filter, and all rows together may say more.
+        if (!rows.passed().equals(Expr.Literal.TRUE)) {
+            distinct = Math.min(distinct, sampledDistinct(whole(rows.source()), keys));
         }
         return DistinctValues.thinned(distinct, passing, rows.count());
     }
 
-    /** The keys of the smallest source that the field is joined with, whose sample says the most. */
-    private Optional<Double> joinedDistinct(Field field) {
-        return joined.partners(field).stream()
-                .filter(partner -> rows(partner.source()) < rows(field.source()))
+    /** The keys of the smallest source that the fields are joined with, whose sample says the most. */
+    private Optional<Double> joinedDistinct(int source, List<Expr> keys) {
+        return joined.partners(source, keys).stream()
+                .filter(partner -> rows(partner.source()) < rows(source))
                 .min(Comparator.comparingDouble(partner -> rows(partner.source())))
                 .flatMap(partner -> statistics
-                        .keys(partner.source(), List.of(partner.column().ref()), Expr.Literal.TRUE)
+                        .keys(partner.source(), partner.fields(), Expr.Literal.TRUE)
                         .filter(sample -> sample.rows() > 0)
                         .map(sample -> DistinctValues.estimate(sample, rows(partner.source()))));
     }
@@ -146,6 +154,10 @@ final class KeyCounts {
                 ? 1
                 : statistics.selectivity(rows.source(), rows.passed()).orElse(1);
         return Math.rint(rows(rows.source()) * share);
+    }
+
+    private Rows whole(int source) {
+        return new Rows(0, source, Expr.Literal.TRUE, rows(source), false);
     }
 
     private double rows(int source) {

@@ -127,6 +127,10 @@ final class Selectivity {
                             keyCounts.distinct(input, List.of(left.column())),
                             keyCounts.distinct(input, List.of(right.column())));
         }
-        return EQUALITY;
+        // The labels of a union's branches are few and uneven, and a reader may well ask for the commonest.
+        return compare.left() instanceof Expr.Ref ref
+                        && !input.of(ref.column()).parts().isEmpty()
+                ? keyCounts.hottestShare(input, List.of(ref.column()))
+                : EQUALITY;
     }
 }

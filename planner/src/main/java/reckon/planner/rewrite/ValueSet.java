@@ -1,9 +1,11 @@
 package reckon.planner.rewrite;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import reckon.plan.Expr;
+import reckon.planner.ExprText;
 
 /** A predicate of the form {@code x = 1} or {@code x IN (1, 2)}, with literals that are not NULL. */
 record ValueSet(Expr subject, List<Expr> values) {
@@ -34,8 +36,12 @@ record ValueSet(Expr subject, List<Expr> values) {
         return subject.equals(other.subject) && new HashSet<>(values).containsAll(other.values);
     }
 
+    /** Sorted, so that equal sets are equal predicates. */
     Expr predicate() {
-        List<Expr> distinct = values.stream().distinct().toList();
+        List<Expr> distinct = values.stream()
+                .distinct()
+                .sorted(Comparator.comparing(ExprText::of))
+                .toList();
         return distinct.size() == 1
                 ? new Expr.Compare(Expr.Comparison.EQUAL, subject, distinct.getFirst())
                 : new Expr.In(subject, distinct);
