@@ -28,10 +28,6 @@ final class RatisSettings {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
         GrpcConfigKeys.Server.setHost(properties, self.host());
         GrpcConfigKeys.Server.setPort(properties, self.port());
-        // Two peers do not need two threads for each core.
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
     }
 
     private static void timing(RaftProperties properties) {

@@ -74,12 +74,14 @@ final class Gateways {
         return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
     }
 
-    /** 409 is a race of two conditional writes. The named errors are uploads that were cut off or damaged. */
+    /**
+     * An error without a code broke off, and could be any. 409 is a race of two conditional writes. The named errors
+     * are uploads that were cut off or damaged.
+     */
     private static boolean isPassing(S3Exception e) {
-        String code = e.awsErrorDetails() == null
-                ? ""
-                : String.valueOf(e.awsErrorDetails().errorCode());
-        return e.statusCode() >= 500
+        String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
+        return code == null
+                || e.statusCode() >= 500
                 || List.of(408, 409, 429).contains(e.statusCode())
                 || List.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
                         .contains(code);

@@ -14,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 
@@ -32,6 +33,21 @@ final class FolderWarehouse implements Warehouse {
     FolderWarehouse(Path folder, Disk disk) {
         this.layout = new FolderLayout(folder);
         this.disk = disk;
+    }
+
+    @Override
+    public void checkPlaceOf(String key) {
+        Path place = layout.run(key);
+        try {
+            if (Files.isRegularFile(place)
+                    || (!disk.list(place).isEmpty() && read(place, false).isEmpty())) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        place + " exists, and is not a published run. Move it away, or use another key.");
+            }
+        } catch (IOException e) {
+            throw Disk.failure("read " + place, e);
+        }
     }
 
     @Override

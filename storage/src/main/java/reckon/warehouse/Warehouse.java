@@ -41,6 +41,9 @@ public interface Warehouse {
         Names.checked("run key", key);
     }
 
+    /** Refuses a key whose place holds something other than a run, for its run could commit but never be seen. */
+    default void checkPlaceOf(String key) {}
+
     /** Makes a committed run visible, whole and durably, unless it already is. */
     void publish(Publication publication);
 

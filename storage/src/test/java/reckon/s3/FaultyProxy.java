@@ -25,6 +25,8 @@ public final class FaultyProxy implements AutoCloseable {
         SILENCE,
         /** The store gets half of the body. */
         CUT_REQUEST,
+        /** The store gets the body with one bit changed. */
+        FLIP_REQUEST,
         /** The store does the work, and the client never learns. */
         LOSE_ANSWER,
         CUT_ANSWER
@@ -76,11 +78,14 @@ public final class FaultyProxy implements AutoCloseable {
             }
             Matcher length = LENGTH.matcher(head);
             byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            if (fault == Fault.FLIP_REQUEST && body.length > 0) {
+                body[body.length / 2] ^= 1;
+            }
             byte[] answer = fault == Fault.THROTTLE ? SLOW_DOWN.getBytes(ISO_8859_1) : forward(head, body, fault);
             int sent = switch (fault) {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
-                case NONE, THROTTLE, SILENCE, CUT_REQUEST -> answer.length;
+                case NONE, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST -> answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

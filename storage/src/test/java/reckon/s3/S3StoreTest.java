@@ -55,6 +55,7 @@ class S3StoreTest {
             assertThat(range).isEqualTo(Arrays.copyOfRange(bytes, 1_000, 51_000));
             assertThat(proxy.faults.get()).isGreaterThanOrEqualTo(2);
         }
+        assertThat(contents(object.key())).isEqualTo(bytes);
     }
 
     @Test

@@ -1,0 +1,131 @@
+package reckon.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import reckon.plan.Receipt;
+import reckon.plan.TaskReport.OutputFile;
+
+class ReplicaTest {
+    private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");
+
+    /** Every kind of command. The entry at position i has index i, which gives the runs their ids. */
+    private static List<Command> history() {
+        TreeMap<String, Long> ten = new TreeMap<>(Map.of("INV", 10L));
+        TreeMap<String, Receipt.Numbers> drawn = new TreeMap<>(Map.of("OLD", new Receipt.Numbers(1, 2, true)));
+        List<OutputFile> files = List.of(new OutputFile("invoices", "/staged/a.parquet", 10, 100));
+        Item item = new Item("uuids", 7, new byte[] {4}, List.of("attempt"));
+        return List.of(
+                new Command.Identify("id"),
+                new Command.CatchUp(List.of(new Receipt("x", 9, "x-1-0", "old", "o", true, 0, drawn, ten, "{}"))),
+                new Command.StartSeries("CRN", 3),
+                new Command.Admit("published", "a", true, false, 1, 0, new byte[] {1}),
+                new Command.Admit("committed", "b", true, false, 1, 0, new byte[] {2}),
+                new Command.Admit("running", "c", true, true, 1, 99, new byte[] {3}),
+                new Command.Admit("queued", "d", true, false, 1, 0, new byte[] {4}),
+                new Command.Admit("failed", "e", false, false, 1, 0, new byte[0]),
+                new Command.Admit("cancelled", "f", false, false, 1, 0, new byte[0]),
+                new Command.Publish("id-3-1", 1, 0, ten, ten, files, "{\"tasks\":1}"),
+                new Command.MarkPublished("id-3-1"),
+                new Command.Publish("id-4-1", 1, 0, new TreeMap<>(Map.of("INV", 20L)), ten, files, "{}"),
+                new Command.Restart("id-5-1", 1, 0),
+                new Command.Agree("id-5-1", 1, 1, List.of(item), List.of("lost")),
+                new Command.Fail("id-7-1", 1, "bad row", "{}"),
+                new Command.Cancel("cancelled"),
+                new Command.NoOp());
+    }
+
+    @Test
+    void snapshotAfterAnyEntryChangesNothing() {
+        List<byte[]> entries = entriesOf(history());
+        Replica restored = new Replica();
+        for (int index = 0; index < entries.size(); index++) {
+            Reply reply = restored.apply(index, 1, ByteBuffer.wrap(entries.get(index)))
+                    .orElseThrow()
+                    .reply();
+            assertThat(reply).isNotInstanceOf(Reply.Refused.class);
+            restored = new Replica(restored.snapshot());
+        }
+        assertThat(restored.snapshot()).isEqualTo(replay(entries).snapshot());
+    }
+
+    /** The stored files must never be changed: every release has to read what this one wrote. */
+    @Test
+    void readsEntriesAndASnapshotOfFormat1() throws IOException {
+        List<byte[]> entries = Files.readAllLines(FORMAT_1.resolve("entries.hex")).stream()
+                .map(HexFormat.of()::parseHex)
+                .toList();
+        Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_1.resolve("snapshot")));
+        for (Replica stored : List.of(replay(entries), fromSnapshot)) {
+            assertThat(stored.snapshot()).isEqualTo(replay(entriesOf(history())).snapshot());
+            assertThat(stored.view().series()).isEqualTo(Map.of("INV", 30L, "CRN", 3L));
+            assertThat(stored.view().runs())
+                    .extracting(run -> run.key() + " " + run.state())
+                    .containsExactly(
+                            "old PUBLISHED",
+                            "published PUBLISHED",
+                            "committed COMMITTED",
+                            "running RUNNING",
+                            "queued QUEUED",
+                            "failed FAILED",
+                            "cancelled FAILED");
+        }
+    }
+
+    @Test
+    void largeCommandTakesEffectWithItsLastPartAndIsDroppedWhenTheRunEnds() {
+        byte[] plan = new byte[5 * Replica.PART_BYTES / 2];
+        new Random(1).nextBytes(plan);
+        List<byte[]> parts = Replica.entriesOf(1, new Command.Admit("night", "a", true, false, 0, 0, plan));
+        Replica replica =
+                new Replica(replay(List.of(parts.get(2), parts.get(0))).snapshot());
+        assertThat(replica.view().runs()).isEmpty();
+
+        replica.apply(2, 1, ByteBuffer.wrap(parts.get(1)));
+        Run run = replica.view().run("night").orElseThrow();
+        assertThat(run.logEntries()).isEqualTo(3);
+        assertThat(replica.view().execution(run.id()).orElseThrow().plan()).isEqualTo(plan);
+
+        replica.apply(3, 1, ByteBuffer.wrap(parts.get(0)));
+        replica.apply(
+                4,
+                2,
+                ByteBuffer.wrap(
+                        Replica.entriesOf(2, new Command.Cancel("night")).getFirst()));
+        assertThat(replica.snapshot()).hasSizeLessThan(1_000);
+    }
+
+    @Test
+    void laterFormatAndDamageAreRefused() {
+        byte[] snapshot = replay(entriesOf(history())).snapshot();
+        snapshot[snapshot.length / 2] ^= 1;
+        assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
+        assertThatThrownBy(() -> new Replica(new byte[] {2})).hasMessageContaining("has format 2");
+        assertThatThrownBy(() -> replay(List.of(new byte[] {2}))).hasMessageContaining("Log entry 0 has format 2");
+    }
+
+    private static List<byte[]> entriesOf(List<Command> commands) {
+        List<byte[]> entries = new ArrayList<>();
+        commands.forEach(command -> entries.addAll(Replica.entriesOf(entries.size(), command)));
+        return entries;
+    }
+
+    private static Replica replay(List<byte[]> entries) {
+        Replica replica = new Replica();
+        for (int index = 0; index < entries.size(); index++) {
+            replica.apply(index, 1, ByteBuffer.wrap(entries.get(index)));
+        }
+        return replica;
+    }
+}

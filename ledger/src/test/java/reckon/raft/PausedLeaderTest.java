@@ -1,0 +1,91 @@
+package reckon.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.ledger.Command;
+
+class PausedLeaderTest {
+    /** Set it above 60 to pass the pause after which the library would close its server by default. */
+    private static final int PAUSE_SECONDS = Integer.getInteger("pauseSeconds", 0);
+
+    private final List<String> said = new CopyOnWriteArrayList<>();
+
+    @Test
+    void wokenLeaderCannotConfirmAStaleReadAndFollowsTheNewOne(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            cluster.stop("c0");
+            Process process = startAsProcess(cluster.config("c0"));
+            try {
+                cluster.await("c0 to join", () -> hasSaid("NoOp"));
+                makeLeader(cluster);
+                signal(process, "STOP");
+                cluster.commit(new Command.StartSeries("while-paused", 1));
+                Thread.sleep(Duration.ofSeconds(PAUSE_SECONDS));
+
+                said.clear();
+                Writer input = process.outputWriter();
+                input.append("\n").flush();
+                signal(process, "CONT");
+                cluster.await("its no-op", () -> hasSaid("outcome"));
+                assertThat(said).noneMatch(line -> line.startsWith("outcome Applied"));
+                cluster.await("it to follow", () -> hasSaid("follows") && hasSaid("while-paused"));
+                assertThat(said).noneMatch(line -> line.contains("server stopped"));
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    /** Once one of the others is down, a hand-over can only go to c0. The other then returns. */
+    private void makeLeader(TestCluster cluster) {
+        String other = cluster.followerIds().getFirst();
+        cluster.stop(other);
+        cluster.await("c0 to lead", () -> {
+            cluster.running
+                    .values()
+                    .forEach(one -> one.handOver().exceptionally(_ -> null).join());
+            return hasSaid("leads");
+        });
+        cluster.start(other);
+        cluster.await(
+                other + " to vote", () -> cluster.running.get(other).standing().phase() == Standing.Phase.VOTING);
+    }
+
+    private boolean hasSaid(String text) {
+        return said.stream().anyMatch(line -> line.contains(text));
+    }
+
+    private Process startAsProcess(LedgerConfig config) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Xmx256m",
+                "-XX:TieredStopAtLevel=1",
+                "-Dorg.slf4j.simpleLogger.log.reckon=warn",
+                "-cp",
+                System.getProperty("java.class.path"),
+                MemberProcess.class.getName(),
+                config.id(),
+                config.directory().toString(),
+                config.tls().certificate().toString(),
+                config.tls().key().toString()));
+        config.members().forEach(member -> command.add(String.valueOf(member.port())));
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        Thread.ofVirtual().start(() -> process.inputReader().lines().forEach(said::add));
+        return process;
+    }
+
+    private static void signal(Process process, String name) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+}

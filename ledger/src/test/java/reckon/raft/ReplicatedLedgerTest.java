@@ -1,0 +1,151 @@
+package reckon.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static reckon.raft.TestCluster.TIMEOUT;
+
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+import reckon.plan.TaskReport.OutputFile;
+
+class ReplicatedLedgerTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void largeCommandsPassAndASnapshotBoundsTheLogAndFillsAnEmptyMember() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            String wiped = cluster.followerIds().getFirst();
+            cluster.stop(wiped);
+            cluster.wipe(wiped);
+            byte[] plan = new byte[20 << 20];
+            new Random(1).nextBytes(plan);
+            Reply admitted = cluster.commit(new Command.Admit("night", "a", true, false, 0, 0, plan));
+            String runId = ((Reply.Admitted) admitted).run().id();
+            assertThat(cluster.leader()
+                            .<byte[]>read(
+                                    view -> view.execution(runId).orElseThrow().plan()))
+                    .isEqualTo(plan);
+            List<OutputFile> files = IntStream.range(0, 50_000)
+                    .mapToObj(i -> new OutputFile("lines", "/staged/" + runId + "/" + i + ".parquet", i, i))
+                    .toList();
+            long term = cluster.terms.get(cluster.leaderId());
+            cluster.commit(new Command.Publish(
+                    runId, term, 0, new TreeMap<>(), new TreeMap<>(Map.of("INV", 41L)), files, "{}"));
+
+            var _ = CompletableFuture.allOf(
+                            Stream.generate(() -> cluster.leader().submit(new Command.NoOp(), TIMEOUT))
+                                    .limit(1_000)
+                                    .toArray(CompletableFuture[]::new))
+                    .join();
+            Path folder = cluster.folder(cluster.leaderId());
+            cluster.await("the log to shrink", () -> TestCluster.bytesIn(folder) < plan.length / 3);
+
+            cluster.start(wiped);
+            cluster.awaitVoting();
+            cluster.assertSeriesEverywhere(Map.of("INV", 41L));
+            assertThat(cluster.running
+                            .get(wiped)
+                            .read(LedgerView::unpublished)
+                            .getFirst()
+                            .files())
+                    .isEqualTo(files);
+
+            cluster.stop(cluster.ids());
+            cluster.start(cluster.ids());
+            cluster.awaitVoting();
+            cluster.assertSeriesEverywhere(Map.of("INV", 41L));
+        }
+    }
+
+    @Test
+    void refusalAndUnknownOutcomeDifferAndHandingOverFencesTheOldTerm() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            ReplicatedLedger follower =
+                    cluster.running.get(cluster.followerIds().getFirst());
+            assertThat(follower.submit(new Command.NoOp(), TIMEOUT).join()).isInstanceOf(Outcome.NotSubmitted.class);
+
+            Reply admitted = cluster.commit(new Command.Admit("night", "a", false, false, 0, 0, new byte[0]));
+            String first = cluster.leaderId();
+            Command late = new Command.Fail(((Reply.Admitted) admitted).run().id(), cluster.terms.get(first), "", "");
+            cluster.leader().handOver().join();
+            cluster.await("the old leader to be told", () -> !cluster.terms.containsKey(first));
+            assertThat(cluster.leaderId()).isNotEqualTo(first);
+            assertThat(((Reply.Refused) cluster.commit(late)).reason()).isEqualTo(Reply.Reason.STALE_TERM);
+
+            ReplicatedLedger alone = cluster.leader();
+            cluster.stop(cluster.followerIds().toArray(String[]::new));
+            assertThat(alone.submit(new Command.StartSeries("INV", 1), TIMEOUT).join())
+                    .isNotInstanceOf(Outcome.Applied.class);
+            assertThat(alone.read(LedgerView::series)).isEmpty();
+        }
+    }
+
+    @Test
+    void memberWithAnotherClustersCertificateIsNotHeard() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            cluster.commit(new Command.StartSeries("INV", 1));
+            LedgerConfig own = cluster.config(cluster.followerIds().getFirst());
+            cluster.stop(own.id());
+            cluster.wipe(own.id());
+            LedgerConfig.Tls other = TestCluster.certificates(root.resolve("other"));
+            // It trusts the cluster, so only the cluster's check of its clients stands in its way.
+            LedgerConfig.Tls mixed = new LedgerConfig.Tls(own.tls().authority(), other.certificate(), other.key());
+            cluster.start(new LedgerConfig(own.id(), own.directory(), own.members(), mixed));
+
+            ReplicatedLedger stranger = cluster.running.get(own.id());
+            cluster.await(
+                    "it to find nobody", () -> stranger.standing().detail().contains("no majority"));
+            assertThat(stranger.read(LedgerView::series)).isEmpty();
+        }
+    }
+
+    @Test
+    void tornTailOfTheLogIsCutOff() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            cluster.commit(new Command.StartSeries("INV", 1));
+            cluster.stop("c0");
+            try (Stream<Path> paths = Files.walk(cluster.folder("c0"));
+                    FileChannel open = FileChannel.open(
+                            paths.filter(it -> it.toString().contains("log_inprogress"))
+                                    .findFirst()
+                                    .orElseThrow(),
+                            StandardOpenOption.APPEND)) {
+                open.write(ByteBuffer.wrap(new byte[] {40, 1, 2, 3, 4, 5}));
+            }
+            for (int start = 0; start < 2; start++) {
+                cluster.start("c0");
+                cluster.assertSeriesEverywhere(Map.of("INV", 1L));
+                cluster.stop("c0");
+            }
+        }
+    }
+
+    @Test
+    void takenPortAndWrongFolderAreNamed() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            LedgerConfig own = cluster.config("c0");
+            assertThatThrownBy(() -> cluster.start(new LedgerConfig("c0", root.resolve("b"), own.members(), own.tls())))
+                    .hasMessageContainingAll(own.self().address(), "already in use");
+            assertThatThrownBy(() -> ReplicatedLedger.init(own)).hasMessageContaining("already holds a ledger");
+            List<Member> others = List.of(TestCluster.newMember("c9"));
+            assertThatThrownBy(() -> cluster.start(new LedgerConfig("c9", own.directory(), others, own.tls())))
+                    .hasMessageContaining("belongs to coordinator 'c0'");
+        }
+    }
+}

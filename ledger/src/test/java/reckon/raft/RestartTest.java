@@ -1,0 +1,165 @@
+package reckon.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+
+/** Members come back with current, old and empty disks. No acknowledged entry may be lost without the operator. */
+class RestartTest {
+    private static final Map<String, Long> BOTH = Map.of("early", 1L, "late", 2L);
+
+    @TempDir
+    Path root;
+
+    private TestCluster cluster;
+    private String leader;
+    private String first;
+    private String second;
+
+    @BeforeEach
+    void found() throws Exception {
+        cluster = new TestCluster(root, 3).found();
+        cluster.commit(new Command.StartSeries("early", 1));
+        cluster.assertSeriesEverywhere(Map.of("early", 1L));
+        leader = cluster.leaderId();
+        first = cluster.followerIds().get(0);
+        second = cluster.followerIds().get(1);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void wipedMemberCatchesUpAndThenCountsForAMajority() throws Exception {
+        cluster.stop(first);
+        cluster.wipe(first);
+        cluster.start(first);
+        cluster.awaitVoting();
+        assertThat(cluster.running.get(first).read(LedgerView::series)).isEqualTo(Map.of("early", 1L));
+
+        cluster.stop(second);
+        cluster.commit(new Command.StartSeries("late", 2));
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
+    void oldDiskDoesNotElectALaggingMember() throws Exception {
+        commitOnLeaderAndFirstAlone();
+        cluster.stop(leader, first);
+        cluster.rollBack(first);
+
+        // These two are a majority, and neither has the acknowledged entry.
+        cluster.start(first, second);
+        awaitDetail(first, leader + " at ", RestartRule.RECOVERY);
+        Thread.sleep(Duration.ofMillis(1500));
+        assertThat(cluster.terms).isEmpty();
+
+        cluster.start(leader);
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
+    void twoRestartTogetherOneOfThemWiped() throws Exception {
+        cluster.commit(new Command.StartSeries("late", 2));
+        cluster.stop(leader, first);
+        cluster.wipe(first);
+        cluster.start(first, leader);
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
+    void twoEmptyDisksWaitForTheOperator() throws Exception {
+        cluster.stop(first, second);
+        cluster.wipe(first);
+        cluster.wipe(second);
+        cluster.start(first, second);
+        awaitDetail(first, "are empty", RestartRule.RECOVERY);
+
+        cluster.running.get(first).recover().join();
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(Map.of("early", 1L));
+    }
+
+    @Test
+    void memberThatMissedARecoveryGivesUpItsLog() throws Exception {
+        String ledgerId = cluster.leader().read(LedgerView::ledgerId);
+        commitOnLeaderAndFirstAlone();
+        cluster.stop(leader, first);
+        cluster.rollBack(first);
+        cluster.start(first);
+        assertThatThrownBy(() -> cluster.running.get(first).recover().join())
+                .hasMessageContaining("needs 2 running coordinators");
+
+        cluster.start(second);
+        awaitDetail(second, "without " + leader + " at ");
+        cluster.running.get(second).recover().join();
+        cluster.awaitVoting();
+        cluster.commit(new Command.StartSeries("other", 3));
+        assertThat(cluster.leader().read(LedgerView::ledgerId)).isNotEqualTo(ledgerId);
+
+        cluster.start(leader);
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(Map.of("early", 1L, "other", 3L));
+        try (Stream<Path> kept = Files.list(cluster.folder(leader))) {
+            assertThat(kept).anyMatch(path -> path.getFileName().toString().startsWith("superseded-"));
+        }
+    }
+
+    @Test
+    void replacementJoinsAndTheReplacedMemberStaysOut() throws Exception {
+        LedgerConfig old = cluster.config(first);
+        cluster.stop(first);
+        Member fresh = TestCluster.newMember("c3");
+        assertThatThrownBy(() -> cluster.leader()
+                        .replace(first, new Member("c3", "127.0.0.1", old.self().port()))
+                        .join())
+                .hasMessageContaining("a new id and a new address");
+
+        cluster.members.remove(old.self());
+        cluster.members.add(fresh);
+        cluster.start("c3");
+        awaitDetail("c3", "reckon coordinator replace");
+        cluster.leader().replace(first, fresh).join();
+        cluster.awaitVoting();
+        assertThat(cluster.leader().members()).isEqualTo(cluster.members);
+
+        cluster.start(old);
+        awaitDetail(first, "is not a member");
+        cluster.stop(first, leader);
+        cluster.commit(new Command.StartSeries("late", 2));
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    /** Leaves a backup of the first follower from before the entry, and the second one stopped. */
+    private void commitOnLeaderAndFirstAlone() throws Exception {
+        cluster.stop(first);
+        cluster.backUp(first);
+        cluster.start(first);
+        cluster.awaitVoting();
+        cluster.stop(second);
+        cluster.commit(new Command.StartSeries("late", 2));
+    }
+
+    private void awaitDetail(String id, String... parts) {
+        cluster.await(
+                id + " to say " + List.of(parts),
+                () -> Stream.of(parts)
+                        .allMatch(cluster.running.get(id).standing().detail()::contains));
+    }
+}

@@ -1,0 +1,227 @@
+package reckon.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+
+/** Members on loopback, in this process, with their logs on disk. */
+final class TestCluster implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    final List<Member> members = new ArrayList<>();
+    final SortedMap<String, ReplicatedLedger> running = new ConcurrentSkipListMap<>();
+    /** The term of each member that believes it leads. */
+    final Map<String, Long> terms = new ConcurrentHashMap<>();
+
+    private final Path root;
+    private final LedgerConfig.Tls tls;
+
+    TestCluster(Path root, int size) throws Exception {
+        this.root = root;
+        this.tls = certificates(root.resolve("tls"));
+        for (int i = 0; i < size; i++) {
+            members.add(newMember("c" + i));
+        }
+    }
+
+    /** Below the range from which outgoing connections take their ports, so that a restart finds its own free. */
+    static Member newMember(String id) {
+        while (true) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            try (ServerSocket free = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                return new Member(id, "127.0.0.1", free.getLocalPort());
+            } catch (IOException taken) {
+                // Try another.
+            }
+        }
+    }
+
+    /** A certificate that is its own authority. */
+    static LedgerConfig.Tls certificates(Path folder) throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(256);
+        KeyPair keys = generator.generateKeyPair();
+        X500Name name = new X500Name("CN=reckon");
+        Date from = Date.from(Instant.now().minus(Duration.ofDays(1)));
+        Date to = Date.from(Instant.now().plus(Duration.ofDays(1)));
+        byte[] certificate = new JcaX509v3CertificateBuilder(name, BigInteger.ONE, from, to, name, keys.getPublic())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+                .getEncoded();
+        Files.createDirectories(folder);
+        Path pem = pem(folder.resolve("node.pem"), "CERTIFICATE", certificate);
+        return new LedgerConfig.Tls(
+                pem,
+                pem,
+                pem(folder.resolve("node.key"), "PRIVATE KEY", keys.getPrivate().getEncoded()));
+    }
+
+    private static Path pem(Path file, String type, byte[] bytes) throws IOException {
+        String text = Base64.getMimeEncoder().encodeToString(bytes);
+        return Files.writeString(file, "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(type, text, type));
+    }
+
+    LedgerConfig config(String id) {
+        return new LedgerConfig(id, folder(id), List.copyOf(members), tls);
+    }
+
+    Path folder(String id) {
+        return root.resolve(id);
+    }
+
+    String[] ids() {
+        return members.stream().map(Member::id).toArray(String[]::new);
+    }
+
+    TestCluster found() {
+        members.forEach(member -> ReplicatedLedger.init(config(member.id())));
+        start(ids());
+        awaitVoting();
+        return this;
+    }
+
+    void start(String... ids) {
+        for (String id : ids) {
+            start(config(id));
+        }
+    }
+
+    void start(LedgerConfig config) {
+        running.put(config.id(), ReplicatedLedger.start(config, new LedgerListener() {
+            @Override
+            public void leadershipGained(long term) {
+                terms.put(config.id(), term);
+            }
+
+            @Override
+            public void leadershipLost() {
+                terms.remove(config.id());
+            }
+
+            @Override
+            public void applied(long index, Command command, Reply reply) {}
+        }));
+    }
+
+    void stop(String... ids) {
+        Stream.of(ids).parallel().forEach(id -> running.remove(id).close());
+        Stream.of(ids).forEach(terms::remove);
+    }
+
+    String leaderId() {
+        List<String> found = new ArrayList<>();
+        await(
+                "a leader",
+                () -> terms.entrySet().stream()
+                        .max(Map.Entry.comparingByValue())
+                        .map(leader -> found.add(leader.getKey()))
+                        .isPresent());
+        return found.getFirst();
+    }
+
+    ReplicatedLedger leader() {
+        return running.get(leaderId());
+    }
+
+    List<String> followerIds() {
+        String leader = leaderId();
+        return running.keySet().stream().filter(id -> !id.equals(leader)).toList();
+    }
+
+    /** Repeats the command until it is applied, as a coordinator would. */
+    Reply commit(Command command) {
+        List<Reply> replies = new ArrayList<>();
+        await(
+                "a majority",
+                () -> leader().submit(command, TIMEOUT).join() instanceof Outcome.Applied(Reply reply)
+                        && replies.add(reply));
+        return replies.getFirst();
+    }
+
+    void awaitVoting() {
+        await(
+                "every member to vote",
+                () -> running.values().stream()
+                        .allMatch(member -> member.standing().phase() == Standing.Phase.VOTING));
+        leaderId();
+    }
+
+    /** Waits until every running member has applied all that is committed, and checks what they then hold. */
+    void assertSeriesEverywhere(Map<String, Long> expected) {
+        commit(new Command.NoOp());
+        long index = leader().read(LedgerView::appliedIndex);
+        running.forEach((id, member) -> {
+            await(id + " to catch up", () -> member.read(LedgerView::appliedIndex) >= index);
+            assertThat(member.read(LedgerView::series)).as(id).isEqualTo(expected);
+        });
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                fail(
+                        "Waited in vain for %s: %s",
+                        what,
+                        running.values().stream()
+                                .map(ReplicatedLedger::standing)
+                                .toList());
+            }
+            LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+        }
+    }
+
+    void wipe(String id) throws IOException {
+        PathUtils.deleteDirectory(folder(id));
+    }
+
+    void backUp(String id) throws IOException {
+        PathUtils.copyDirectory(folder(id), root.resolve("backup-" + id));
+    }
+
+    void rollBack(String id) throws IOException {
+        wipe(id);
+        PathUtils.copyDirectory(root.resolve("backup-" + id), folder(id));
+    }
+
+    static long bytesIn(Path folder) {
+        try {
+            return PathUtils.sizeOfDirectory(folder);
+        } catch (IOException fileVanished) {
+            return Long.MAX_VALUE;
+        }
+    }
+
+    @Override
+    public void close() {
+        stop(running.keySet().toArray(String[]::new));
+    }
+}

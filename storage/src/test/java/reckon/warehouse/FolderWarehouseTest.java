@@ -1,0 +1,195 @@
+package reckon.warehouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Publication;
+import reckon.plan.ReckonException;
+import reckon.plan.RunFate;
+
+class FolderWarehouseTest extends WarehouseContract {
+    @TempDir
+    Path root;
+
+    private Path folder;
+
+    @BeforeEach
+    void place() throws IOException {
+        folder = root.toRealPath().resolve("warehouse");
+    }
+
+    @Override
+    Warehouse warehouse() {
+        return Warehouse.open(folder.toString());
+    }
+
+    @Override
+    Staging staging(String runId) {
+        return new FolderStaging(new FolderLayout(folder), runId);
+    }
+
+    @Override
+    String read(String location) throws IOException {
+        return Files.readString(Path.of(location));
+    }
+
+    @Override
+    List<String> staged() throws IOException {
+        return parquetUnder(root.resolve("warehouse.staging")).values().stream()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    List<String> stagedForGood() {
+        return List.of();
+    }
+
+    /** @param dies whether every later step fails too, as when the process is killed there */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readerSeesAllOrNothingWhicheverStepFails(boolean dies) throws IOException {
+        List<String> steps = stepsOfPublishing();
+        for (int failing = 0; failing < steps.size(); failing++) {
+            FileUtils.cleanDirectory(root.toFile());
+            Publication run = stageRun("run-1", "night");
+            int first = failing;
+            AtomicInteger step = new AtomicInteger();
+            Disk disk = new Disk((_, _) -> {
+                assertThat(parquetUnder(folder)).isIn(Map.of(), WHOLE);
+                int now = step.getAndIncrement();
+                if (now == first || (dies && now > first)) {
+                    throw new IOException("injected");
+                }
+            });
+            assertThatThrownBy(() -> new FolderWarehouse(folder, disk).publish(run), steps.get(failing))
+                    .hasMessageContaining("injected");
+            assertThat(parquetUnder(folder)).isIn(Map.of(), WHOLE);
+
+            warehouse().publish(run);
+            warehouse().collect(_ -> RunFate.PUBLISHED);
+            assertThat(parquetUnder(folder)).isEqualTo(WHOLE);
+            assertThat(root.resolve("warehouse.staging")).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void oldLeaderWakingAtAnyStepChangesNothing() throws IOException {
+        int steps = stepsOfPublishing().size();
+        for (int paused = 0; paused < steps; paused++) {
+            FileUtils.cleanDirectory(root.toFile());
+            Publication run = stageRun("run-1", "night");
+            AtomicInteger untilPause = new AtomicInteger(paused);
+            Disk disk = new Disk((_, _) -> {
+                if (untilPause.getAndDecrement() == 0) {
+                    warehouse().publish(run);
+                    warehouse().collect(_ -> RunFate.PUBLISHED);
+                }
+            });
+            new FolderWarehouse(folder, disk).publish(run);
+            assertThat(untilPause).hasNegativeValue();
+            assertThat(parquetUnder(folder)).isEqualTo(WHOLE);
+        }
+    }
+
+    @Test
+    void everythingIsSyncedBeforeTheRenameAndTheRenameAfterIt() throws IOException {
+        assertThat(stepsOfPublishing())
+                .endsWith(
+                        "write _run.json",
+                        "sync _run.json",
+                        "sync invoices",
+                        "sync lines",
+                        "sync draft",
+                        "rename night",
+                        "sync warehouse",
+                        "sync " + root.getFileName());
+    }
+
+    @Test
+    void failedStagingStepIsReportedAndLeavesNoFile() throws IOException {
+        for (int failing = 0; failing < 5; failing++) {
+            AtomicInteger untilFailure = new AtomicInteger(failing);
+            Staging staging = new FolderStaging(new FolderLayout(folder), "run-1", new Disk((_, _) -> {
+                if (untilFailure.getAndDecrement() == 0) {
+                    throw new IOException("No space left on device");
+                }
+            }));
+            assertThatThrownBy(() -> stage(staging, "lines", "rows"))
+                    .isInstanceOfSatisfying(
+                            ReckonException.class, e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.DISK_FULL));
+            assertThat(staged()).isEmpty();
+        }
+    }
+
+    @Test
+    void folderOfSomeoneElseIsNamedBeforeAdmissionAndNeverReplaced() throws IOException {
+        Path theirs = Files.writeString(
+                Files.createDirectories(folder.resolve("night")).resolve("notes"), "theirs");
+        assertThatThrownBy(() -> warehouse().checkPlaceOf("night")).hasMessageContaining("is not a published run");
+        Publication run = stageRun("run-1", "night");
+        assertThatThrownBy(() -> warehouse().publish(run)).hasMessageContaining("Cannot publish");
+        assertThat(theirs).hasContent("theirs");
+
+        Files.delete(theirs);
+        warehouse().checkPlaceOf("night");
+        warehouse().publish(run);
+        warehouse().checkPlaceOf("night");
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void truncatedStagedFileIsNotPublished() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        Files.writeString(Path.of(run.files().getLast().location()), "");
+        assertThatThrownBy(() -> warehouse().publish(run)).hasMessageContaining("no longer has 5 bytes");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    /** The stored files must never be changed: every release has to read what this one wrote. */
+    @Test
+    void readsAWarehouseOfFormat1AndRefusesALaterFormat() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/format-1/warehouse"), folder);
+        assertThat(warehouse().receipts()).containsExactly(receipt("run-1", "night"));
+        assertThat(visible()).isEqualTo(WHOLE);
+
+        Files.writeString(folder.resolve("night/_run.json"), "{\"format\": 99}");
+        assertThatThrownBy(() -> warehouse().receipts()).hasMessageContaining("has format 99");
+    }
+
+    private List<String> stepsOfPublishing() throws IOException {
+        List<String> steps = new ArrayList<>();
+        Disk disk = new Disk((step, path) ->
+                steps.add(step + " " + path.getFileName().toString().replaceAll("^draft.*", "draft")));
+        new FolderWarehouse(folder, disk).publish(stageRun("run-1", "night"));
+        return steps;
+    }
+
+    /** What a reader finds by globbing. */
+    private static Map<String, String> parquetUnder(Path top) throws IOException {
+        Map<String, String> contents = new TreeMap<>();
+        try (Stream<Path> paths = Files.exists(top) ? Files.walk(top) : Stream.empty()) {
+            for (Path path :
+                    paths.filter(it -> it.toString().endsWith(".parquet")).toList()) {
+                contents.put(top.relativize(path).toString(), Files.readString(path));
+            }
+        }
+        return contents;
+    }
+}

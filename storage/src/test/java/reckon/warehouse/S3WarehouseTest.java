@@ -1,0 +1,117 @@
+package reckon.warehouse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reckon.plan.Publication;
+import reckon.plan.RunFate;
+import reckon.s3.FaultyProxy;
+import reckon.s3.FaultyProxy.Fault;
+import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
+import reckon.s3.S3Settings;
+import reckon.s3.S3Store;
+
+class S3WarehouseTest extends WarehouseContract {
+    @TempDir
+    Path scratch;
+
+    private LocalS3 server;
+    private S3Store store;
+    private S3Layout layout;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = LocalS3.shared();
+        store = server.store();
+        layout = new S3Layout(server.newBucket().resolve("warehouse"));
+    }
+
+    @Override
+    Warehouse warehouse() {
+        return Warehouse.open(layout.warehouse().toString(), store);
+    }
+
+    @Override
+    Staging staging(String runId) {
+        return new S3Staging(store, layout, runId, scratch);
+    }
+
+    @Override
+    String read(String location) {
+        return store.parse(S3Address.parse(location), in -> new String(in.readAllBytes(), UTF_8))
+                .orElseThrow();
+    }
+
+    @Override
+    List<String> staged() {
+        return store.list(layout.data().bucket(), layout.data().folderPrefix()).stream()
+                .map(object -> read(object.address().toString()))
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    List<String> stagedForGood() {
+        return List.of("first", "second", "third");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"THROTTLE", "CUT_REQUEST", "LOSE_ANSWER", "CUT_ANSWER"})
+    void survivesAFaultInEachRequestInTurn(Fault fault) throws IOException {
+        // Three uploads, a look and the manifest; then collection lists, reads and deletes.
+        for (int request = 0; request < 11; request++) {
+            int failing = request;
+            layout = new S3Layout(layout.warehouse().resolve("" + request));
+            stage(staging("run-1"), "lines", "loser");
+            try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == failing ? fault : Fault.NONE)) {
+                S3Store faulty = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+                Warehouse warehouse = new S3Warehouse(faulty, layout);
+                warehouse.publish(stageRun(new S3Staging(faulty, layout, "run-1", scratch), "run-1", "night"));
+                warehouse.collect(_ -> RunFate.PUBLISHED);
+                assertThat(proxy.faults).hasValue(1);
+            }
+            assertThat(visible()).isEqualTo(WHOLE);
+            assertThat(staged()).isEqualTo(stagedForGood());
+            assertThat(scratch).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void lateManifestOfAnotherRunDoesNotReplaceThePublishedOne() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        Publication late = new Publication(receipt("run-2", "night"), List.of());
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), request -> {
+            if (request == 1) {
+                warehouse().publish(run);
+            }
+            return Fault.NONE;
+        })) {
+            S3Store slow = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+            assertThatThrownBy(() -> new S3Warehouse(slow, layout).publish(late))
+                    .hasMessageContaining("holds run run-1");
+        }
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void publishedRunWhoseManifestIsNotListedKeepsItsFiles() throws IOException {
+        stageRun("run-1", "night");
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        assertThat(staged()).isEqualTo(stagedForGood());
+    }
+
+    @Test
+    void wholeBucketIsRefused() {
+        assertThatThrownBy(() -> Warehouse.open("s3://bucket", store)).hasMessageContaining("s3://bucket/warehouse");
+    }
+}

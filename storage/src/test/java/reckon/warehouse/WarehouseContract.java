@@ -1,0 +1,151 @@
+package reckon.warehouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.RunFate;
+import reckon.plan.TaskReport.OutputFile;
+
+/** What every kind of warehouse promises. */
+abstract class WarehouseContract {
+    static final Map<String, String> WHOLE = Map.of(
+            "night/invoices/part-00000.parquet", "first",
+            "night/lines/part-00000.parquet", "second",
+            "night/lines/part-00001.parquet", "third");
+
+    abstract Warehouse warehouse();
+
+    abstract Staging staging(String runId);
+
+    abstract String read(String location) throws IOException;
+
+    /** The contents of every file outside the warehouse, sorted. */
+    abstract List<String> staged() throws IOException;
+
+    /** Those of a published run that remain outside the warehouse after collection. */
+    abstract List<String> stagedForGood();
+
+    @Test
+    void publishesOnlyTheNamedFilesAndCanBeRepeated() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        stage(staging("run-1"), "lines", "loser");
+        assertThat(visible()).isEmpty();
+        assertThat(warehouse().find("night")).isEmpty();
+
+        warehouse().publish(run);
+        warehouse().publish(run);
+        assertThat(visible()).isEqualTo(WHOLE);
+        assertThat(warehouse().receipts()).containsExactly(run.receipt());
+        assertThat(warehouse().find("night").orElseThrow().location())
+                .isEqualTo(warehouse().locationOf("night"));
+    }
+
+    @Test
+    void keyNeverTakesASecondRun() throws IOException {
+        warehouse().publish(stageRun("run-1", "night"));
+        Publication other = new Publication(receipt("run-2", "night"), List.of(stage(staging("run-2"), "t", "other")));
+        assertThatThrownBy(() -> warehouse().publish(other)).hasMessageContaining("holds run run-1");
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void collectsLosersZombiesAndFailedRunsButNeverAnOpenRun() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        stage(staging("run-1"), "lines", "loser");
+        stage(staging("run-2"), "lines", "failed");
+        warehouse().collect(_ -> RunFate.OPEN);
+        assertThat(staged()).containsExactly("failed", "first", "loser", "second", "third");
+
+        warehouse().publish(run);
+        Map<String, RunFate> fates = Map.of("run-1", RunFate.PUBLISHED, "run-2", RunFate.FAILED);
+        warehouse().collect(fates::get);
+        assertThat(staged()).isEqualTo(stagedForGood());
+
+        stage(staging("run-1"), "lines", "zombie");
+        warehouse().publish(run);
+        warehouse().collect(fates::get);
+        assertThat(staged()).isEqualTo(stagedForGood());
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void ledgerThatWronglyCallsAPublishedRunFailedDestroysNothing() throws IOException {
+        warehouse().publish(stageRun("run-1", "night"));
+        warehouse().collect(_ -> RunFate.FAILED);
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void anyKeyStaysOneNameInsideTheWarehouse() throws IOException {
+        List<String> keys = List.of("..", "../up", "a/b", "a%2Fb", "*", "Tür 1", "x".repeat(900), "x".repeat(901));
+        for (int i = 0; i < keys.size(); i++) {
+            OutputFile file = stage(staging("run-" + i), "../odd table", keys.get(i));
+            warehouse().publish(new Publication(receipt("run-" + i, keys.get(i)), List.of(file)));
+        }
+        assertThat(warehouse().receipts()).extracting(Receipt::key).containsExactlyInAnyOrderElementsOf(keys);
+        assertThat(visible().values()).containsExactlyInAnyOrderElementsOf(keys);
+        assertThatThrownBy(() -> Warehouse.checkKey("")).hasMessageContaining("run key");
+    }
+
+    @Test
+    void unfinishedFileAndTheWriteCheckLeaveNothing() throws IOException {
+        warehouse().checkWritable();
+        Staging staging = staging("run-1");
+        try (Staging.File file = staging.create("lines", "attempt")) {
+            Files.writeString(file.path(), "half");
+            assertThat(file.path()).startsWith(staging.folder());
+        }
+        assertThat(staging.folder()).isEmptyDirectory();
+        assertThat(staged()).isEmpty();
+    }
+
+    Map<String, String> visible() throws IOException {
+        Map<String, String> contents = new TreeMap<>();
+        for (Map.Entry<String, OutputFile> file : warehouse().files().entrySet()) {
+            contents.put(file.getKey(), read(file.getValue().location()));
+        }
+        return contents;
+    }
+
+    Publication stageRun(String runId, String key) throws IOException {
+        return stageRun(staging(runId), runId, key);
+    }
+
+    static Publication stageRun(Staging staging, String runId, String key) throws IOException {
+        List<OutputFile> files = new ArrayList<>();
+        files.add(stage(staging, "invoices", "first"));
+        files.add(stage(staging, "lines", "second"));
+        files.add(stage(staging, "lines", "third"));
+        return new Publication(receipt(runId, key), files);
+    }
+
+    static OutputFile stage(Staging staging, String table, String contents) throws IOException {
+        try (Staging.File file = staging.create(table, "attempt")) {
+            Files.writeString(file.path(), contents);
+            return file.finish(1);
+        }
+    }
+
+    static Receipt receipt(String runId, String key) {
+        return new Receipt(
+                "ledger",
+                7,
+                runId,
+                key,
+                "digest",
+                true,
+                1_000,
+                new TreeMap<>(Map.of("INV", new Receipt.Numbers(1, 41, true))),
+                new TreeMap<>(Map.of("INV", 41L, "OLD", 5L)),
+                "{\"tasks\":3}");
+    }
+}
