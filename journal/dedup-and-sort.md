@@ -48,6 +48,11 @@ every row.
 
 We expected more from that for dedup; its gain is within the noise.
 
+A profile of the whole job on 200 million events showed that growing the table cost as much as searching it. Tables of
+up to 8 MB now grow fourfold, and the taken slots are found without a branch. Side by side, the table's share fell from 471
+to 311 of about 8,600 samples. Two other changes in that run gained nothing and were dropped: hashing a dictionary
+column without an array in between, and not joining batches for forward edges.
+
 ## Sort: one array of numbers
 
 A row becomes one `long`: its position, below as many leading sort columns as fit once each is cut to its real range and

@@ -12,6 +12,9 @@ public final class HashSlots {
 
     private static final int MAX_BITS = 30;
 
+    /** Up to this size a table grows fourfold: moving its entries costs more than the spare slots do. */
+    private static final int SMALL_BITS = 20;
+
     /** The tag above the number plus one, or zero. */
     private long[] slots = new long[2];
 
@@ -30,17 +33,32 @@ public final class HashSlots {
         if (bits > MAX_BITS) {
             throw new ReckonException(ReckonException.Kind.MEMORY, "One task holds more than 500 million keys");
         }
+        if (slots.length > 2 && bits < SMALL_BITS) {
+            bits += bits % 2;
+        }
         long[] old = slots;
         slots = new long[1 << bits];
         shift = Integer.SIZE - bits;
-        for (long entry : old) {
-            if (entry != 0) {
-                int slot = (int) (entry >>> 32) >>> shift;
-                while (slots[slot] != 0) {
-                    slot = (slot + 1) & (slots.length - 1);
-                }
-                slots[slot] = entry;
+        insert(old, moveToFront(old));
+    }
+
+    /** Without a branch, since which slots are taken cannot be predicted. */
+    private static int moveToFront(long[] entries) {
+        int count = 0;
+        for (long entry : entries) {
+            entries[count] = entry;
+            count += (int) ((entry | -entry) >>> 63);
+        }
+        return count;
+    }
+
+    private void insert(long[] entries, int count) {
+        for (int i = 0; i < count; i++) {
+            int slot = (int) (entries[i] >>> 32) >>> shift;
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & (slots.length - 1);
             }
+            slots[slot] = entries[i];
         }
     }
 

@@ -69,7 +69,7 @@ public final class Dedup implements BlockingOperator {
         }
     }
 
-    /** The table counts three times, since it may have to double while it is still held. */
+    /** The table counts three times, since a large one may have to double while it is still held. */
     @Override
     public long neededBytes() {
         return heldBytes + pending.bytes() + 3 * slots.sizeInBytes();
