@@ -39,20 +39,25 @@ public final class Binder {
 
     private static Pipeline bindHere(
             String fileName, String sql, BindSettings settings, Function<SourceSpec, Source> sources) {
-        int line = 1;
-        try (Session session = Session.open(settings.timeZone())) {
+        try {
             List<Definition> definitions = Script.parse(sql);
-            StatementBinder binder = new StatementBinder(session, settings, sources, definitions);
-            for (Definition definition : definitions) {
-                line = definition.line();
-                binder.bind(definition);
-            }
-            line = 1;
-            return binder.pipeline();
+            return Session.withEmptyDatabase(settings.timeZone(), session -> {
+                StatementBinder binder = new StatementBinder(session, settings, sources, definitions);
+                definitions.forEach(definition -> bind(binder, definition, fileName));
+                return binder.pipeline();
+            });
         } catch (Refusal refusal) {
-            throw refusal.in(fileName, line);
+            throw refusal.in(fileName, 1);
+        }
+    }
+
+    private static void bind(StatementBinder binder, Definition definition, String fileName) {
+        try {
+            binder.bind(definition);
+        } catch (Refusal refusal) {
+            throw refusal.in(fileName, definition.line());
         } catch (ReckonException e) {
-            throw new ReckonException(e.kind(), fileName + ":" + line + ": " + e.getMessage(), e);
+            throw new ReckonException(e.kind(), fileName + ":" + definition.line() + ": " + e.getMessage(), e);
         }
     }
 }

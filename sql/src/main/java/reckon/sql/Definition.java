@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
  * One statement of a pipeline.
  *
  * @param columns the names in its column list, if it has one
- * @param body its query, or all of a macro's statement
+ * @param body its query, or all that follows a macro's name
  */
 record Definition(Kind kind, String name, List<String> columns, boolean replaces, Fragment body, int line) {
     enum Kind {
@@ -31,6 +31,10 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
     /** Names are not case-sensitive. */
     String key() {
         return name.toLowerCase(Locale.ROOT);
+    }
+
+    String createMacro(String text) {
+        return "CREATE TEMP MACRO " + Sql.identifier(name) + text;
     }
 
     /** The query with the column list applied, and with repeated names told apart as a table would. */

@@ -24,7 +24,7 @@ record ExprReader(
         int depth) {
     private static final String NUMBER_MARKER = "reckon next_number";
     /** A macro leaves no trace of its name, so this one expands to a call that nobody would write. */
-    static final String NEXT_NUMBER = "CREATE MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
+    static final String NEXT_NUMBER = "CREATE TEMP MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
             + "', CAST(series AS VARCHAR), CAST(n AS BIGINT)) AS BIGINT)";
 
     private static final Map<String, Comparison> COMPARISONS = Map.of(

@@ -73,7 +73,7 @@ final class MarkJoins {
     private static @Nullable Rel replace(Rel.Join join, Column mark, boolean value) {
         List<Expr> terms = join.condition().conjuncts();
         boolean neverNull = join.keys().stream().allMatch(Rel.JoinKey::nullsEqual)
-                && terms.stream().noneMatch(term -> withoutIsTrue(term).equals(term));
+                && terms.stream().allMatch(MarkJoins::isNeverNull);
         if (!value && !neverNull) {
             return null;
         }
@@ -82,6 +82,12 @@ final class MarkJoins {
                 new Rel.Join(
                         value ? JoinKind.SEMI : JoinKind.ANTI, join.left(), join.right(), join.keys(), condition, null),
                 List.of(new Assignment(mark, value ? Expr.Literal.TRUE : Expr.Literal.FALSE)));
+    }
+
+    private static boolean isNeverNull(Expr term) {
+        return term instanceof Expr.Compare compare
+                && (compare.comparison() == Expr.Comparison.DISTINCT
+                        || compare.comparison() == Expr.Comparison.NOT_DISTINCT);
     }
 
     private static Expr withoutIsTrue(Expr term) {

@@ -66,7 +66,7 @@ final class Names {
     }
 
     boolean mayBeRead(Definition definition) {
-        return mentioned.contains(definition.key());
+        return isTableOrView(definition) && mentioned.contains(definition.key());
     }
 
     String step(Definition definition) {

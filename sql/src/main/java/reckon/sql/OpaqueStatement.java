@@ -93,8 +93,8 @@ record OpaqueStatement(Context context, Tables tables, BindSettings settings) {
     /** A worker's database has none of the pipeline's macros or tables. */
     private void checkRunsAlone(Rel opaque, String construct) {
         JsonNode plan;
-        try (Session empty = Session.open(settings.timeZone())) {
-            plan = Rebinding.bind(empty, opaque);
+        try {
+            plan = Session.withEmptyDatabase(settings.timeZone(), empty -> Rebinding.bind(empty, opaque));
         } catch (Refusal e) {
             throw cannotShare(construct, "a macro or a name with a schema (" + e.getMessage() + ")");
         }

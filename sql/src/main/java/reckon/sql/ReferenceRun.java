@@ -111,7 +111,7 @@ public record ReferenceRun(
                                 .toList());
         session.execute(
                 switch (definition.kind()) {
-                    case MACRO -> body;
+                    case MACRO -> definition.createMacro(body);
                     case CHECK -> "CREATE OR REPLACE TEMP TABLE \"last check\" AS " + definition.select(body);
                     case TABLE -> create("TABLE", definition, body);
                     case TEMP_TABLE -> create("TEMP TABLE", definition, body);

@@ -65,7 +65,7 @@ final class Script {
         }
         String name = name(kind);
         if (kind == Definition.Kind.MACRO) {
-            return new Definition(kind, name, List.of(), replaces, statement, line);
+            return new Definition(kind, name, List.of(), replaces, statement.slice(next, statement.size()), line);
         }
         List<String> columns = statement.at(next).is("(") ? columns() : List.of();
         expect("as");

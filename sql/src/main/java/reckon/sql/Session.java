@@ -3,12 +3,15 @@ package reckon.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -19,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. */
 record Session(Connection connection) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
+    private static final AtomicReference<@Nullable Connection> IDLE = new AtomicReference<>();
     /** DuckDB bounds the depth of what it writes. */
     private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
                     .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -28,10 +32,29 @@ record Session(Connection connection) implements AutoCloseable {
                     .build())
             .build();
 
-    /** An empty database that can touch no file. */
-    static Session open(String timeZone) {
+    /**
+     * Does the work on a new connection to an empty database that can touch no file. The work must create only
+     * temporary objects, which end with the connection, since the database is kept for the next call. After a failure
+     * it is not kept: DuckDB refuses all queries once one has met an internal error.
+     */
+    static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
         try {
-            return new Session(Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, timeZone, List.of(), "")));
+            Connection idle = IDLE.getAndSet(null);
+            Connection database = idle != null
+                    ? idle
+                    : Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""));
+            boolean kept = false;
+            try (Session session =
+                    new Session(database.unwrap(DuckDBConnection.class).duplicate())) {
+                session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
+                T result = work.apply(session);
+                kept = IDLE.compareAndSet(null, database);
+                return result;
+            } finally {
+                if (!kept) {
+                    database.close();
+                }
+            }
         } catch (SQLException e) {
             throw refusal(e);
         }
@@ -51,13 +74,10 @@ record Session(Connection connection) implements AutoCloseable {
     }
 
     /** The first column of every row, as text. */
-    List<@Nullable String> column(String sql, String... parameters) {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            for (int i = 0; i < parameters.length; i++) {
-                statement.setString(i + 1, parameters[i]);
-            }
+    List<@Nullable String> column(String sql) {
+        try (Statement statement = connection.createStatement()) {
             List<@Nullable String> values = new ArrayList<>();
-            try (ResultSet rows = statement.executeQuery()) {
+            try (ResultSet rows = statement.executeQuery(sql)) {
                 while (rows.next()) {
                     values.add(rows.getString(1));
                 }
@@ -75,17 +95,17 @@ record Session(Connection connection) implements AutoCloseable {
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
     JsonNode plan(String query, int line) {
-        return serialized("SELECT json_serialize_plan(CAST(? AS VARCHAR), optimize := false)", query, line)
+        return serialized("json_serialize_plan(" + Sql.literal(query) + ", optimize := false)", query, line)
                 .path("plans")
                 .path(0);
     }
 
     JsonNode syntaxTree(String query, int line) {
-        return serialized("SELECT json_serialize_sql(CAST(? AS VARCHAR))", query, line);
+        return serialized("json_serialize_sql(" + Sql.literal(query) + ")", query, line);
     }
 
     private JsonNode serialized(String call, String query, int line) {
-        JsonNode reply = JSON.readTree(column(call, query).getFirst());
+        JsonNode reply = JSON.readTree(column("SELECT " + call).getFirst());
         if (reply.path("error").asBoolean(false)) {
             String before = before(query, reply.path("position").asInt(0));
             throw new Refusal(

@@ -56,7 +56,7 @@ final class StatementBinder {
         List<Fragment.Edit> sources = new FileReads(session)
                 .in(definition).stream().map(this::standIn).toList();
         if (definition.kind() == Definition.Kind.MACRO) {
-            session.execute(body.text(sources));
+            session.execute(definition.createMacro(body.text(sources)));
             return;
         }
         JsonNode plan = plan(definition, body.text(sources));
@@ -75,7 +75,7 @@ final class StatementBinder {
                     new OpaqueStatement(context, tables, settings).wrap(definition, sources, plan, e.construct());
             result = add(definition, plan, rows, false);
         }
-        if (definition.kind() != Definition.Kind.CHECK) {
+        if (names.mayBeRead(definition)) {
             Steps.Shared shared = result;
             tables.define(definition.name(), columns, () -> steps.read(shared));
         }

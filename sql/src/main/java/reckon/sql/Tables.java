@@ -61,7 +61,8 @@ final class Tables {
 
     /** @param columns each with its name and type, as in CREATE TABLE */
     void define(String name, List<String> columns, Supplier<Relation> reader) {
-        session.execute("CREATE OR REPLACE TABLE " + Sql.identifier(name) + " (" + String.join(", ", columns) + ")");
+        session.execute(
+                "CREATE OR REPLACE TEMP TABLE " + Sql.identifier(name) + " (" + String.join(", ", columns) + ")");
         readers.put(name.toLowerCase(Locale.ROOT), reader);
     }
 

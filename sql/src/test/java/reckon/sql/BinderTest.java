@@ -101,6 +101,14 @@ class BinderTest {
     }
 
     @Test
+    void aPipelineLeavesNothingForTheNext() {
+        bench.bind("CREATE MACRO m(a) AS a; CREATE TABLE t AS SELECT m(1)");
+        assertThatThrownBy(() -> bench.bind("FROM t")).hasMessageContaining("t does not exist");
+        bench.bind("CREATE MACRO m(a) AS a; CREATE TABLE t AS SELECT m(1)");
+        assertThatThrownBy(() -> bench.bind("SELECT m(1)")).hasMessageContaining("m does not exist");
+    }
+
+    @Test
     void aNumberIsDrawnOnceHoweverOftenItsAliasIsUsed() {
         Pipeline pipeline = bind("SELECT next_number('A', row_number() OVER (ORDER BY id)) AS n, 'no ' || n,"
                 + " next_number('B', row_number() OVER (ORDER BY id)) FROM l ORDER BY n + 1");
@@ -119,6 +127,7 @@ class BinderTest {
                 "FROM l WHERE NOT EXISTS (FROM r WHERE x = a AND y > b) AND b IN (SELECT y FROM r)",
                 JoinKind.SEMI,
                 JoinKind.ANTI);
+        assertJoins("FROM l WHERE b > 0 AND NOT EXISTS (FROM r WHERE x = a AND y <> b)", JoinKind.ANTI);
         assertJoins("FROM l WHERE a NOT IN (SELECT x FROM r)", JoinKind.MARK);
         assertJoins("SELECT (SELECT max(y) FROM r WHERE x = a) FROM l", JoinKind.LEFT);
         assertJoins("FROM l, unnest(li)");

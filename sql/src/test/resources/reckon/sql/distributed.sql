@@ -164,3 +164,10 @@ SELECT sum(i), list(i), count(*) FROM range(10, 0, -3) g(i)
 FROM generate_series(DATE '2027-01-01', CAST(getvariable('day') AS DATE), INTERVAL 1 DAY)
 SELECT *, row_number() OVER () FROM unnest([5, 3, 4])
 SELECT count(*) FROM range(5), (VALUES (1), (2))
+
+-- Subqueries beside filters that rule out NULLs, which DuckDB decorrelates in other ways
+SELECT id FROM l WHERE b > 0 AND EXISTS (FROM r WHERE x = a AND y <> b) AND NOT EXISTS (FROM r WHERE x = a AND y <> b AND z > 'z4')
+SELECT id FROM l WHERE a >= 0 AND b >= 0 AND NOT EXISTS (FROM r WHERE x = a AND y > b)
+SELECT id, EXISTS (FROM r WHERE x = a AND y < b), b NOT IN (SELECT y FROM r WHERE x <> a) FROM l WHERE a >= 0 AND b >= 0
+SELECT id FROM l WHERE id > 2 AND b < (SELECT avg(y) FROM r WHERE x = a) AND 0 = (SELECT count(*) FROM r WHERE y = b AND x > 1)
+SELECT l.id FROM l JOIN l m ON l.b = m.a WHERE NOT EXISTS (FROM r WHERE x = l.a AND y <> l.b) OR m.id = 3
