@@ -25,7 +25,6 @@ final class PageStore {
         // Guarded by the store's lock. A page is in memory, on disk or freed.
         byte @Nullable [] bytes;
         SpillFiles.@Nullable Extent extent;
-        volatile boolean damaged;
 
         StoredPage(String group, byte[] bytes) {
             this.group = group;
@@ -46,7 +45,9 @@ final class PageStore {
 
         @Override
         public boolean isDamaged() {
-            return damaged;
+            synchronized (PageStore.this) {
+                return extent != null && extent.segment().isDamaged();
+            }
         }
 
         @Override
@@ -152,7 +153,12 @@ final class PageStore {
             }
             return bytes;
         } catch (IOException e) {
-            page.damaged = true;
+            synchronized (this) {
+                // A page that was freed during the read says nothing about its file.
+                if (page.extent != null) {
+                    files.condemn(page.extent.segment());
+                }
+            }
             throw new ReckonException(
                     ReckonException.Kind.TRANSIENT,
                     "Cannot read a block from " + files.folder() + ": " + e.getMessage(),
@@ -179,10 +185,6 @@ final class PageStore {
         } catch (IOException e) {
             throw failure(e);
         }
-    }
-
-    synchronized long heldBytes() {
-        return heldBytes;
     }
 
     private ReckonException failure(IOException cause) {

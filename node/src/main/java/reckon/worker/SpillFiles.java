@@ -30,6 +30,7 @@ final class SpillFiles {
         private int extents;
         private @Nullable FileChannel channel;
         private boolean deleted;
+        private volatile boolean damaged;
 
         private Segment(String group, Path path) {
             this.group = group;
@@ -45,6 +46,10 @@ final class SpillFiles {
                         path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
             }
             return channel;
+        }
+
+        boolean isDamaged() {
+            return damaged;
         }
 
         void sync() throws IOException {
@@ -118,6 +123,12 @@ final class SpillFiles {
         segment.extents++;
         usedBytes += bytes;
         return extent;
+    }
+
+    /** Where one page is damaged others are likely to be, and finding each by itself would cost an attempt. */
+    synchronized void condemn(Segment segment) {
+        segment.damaged = true;
+        growing.remove(segment.group, segment);
     }
 
     synchronized void free(Extent extent) {

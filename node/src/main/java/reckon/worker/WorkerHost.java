@@ -162,6 +162,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
                         pages.stream().map(store::read).toList());
             } catch (RuntimeException e) {
                 LOG.debug("Run {}: did not send blocks to {}: {}", blocks.run(), address, e.getMessage());
+                onDisconnect(address);
             }
         });
     }

@@ -32,7 +32,7 @@ public final class Job {
         this.shape = shape;
         this.inputs = inputs;
         for (int edge : shape.stages().get(stage()).outputs()) {
-            drafts.put(edge, new Draft[Output.width(shape.edges().get(edge))]);
+            drafts.put(edge, new Draft[shape.edges().get(edge).blocksPerAttempt()]);
         }
     }
 

@@ -25,11 +25,6 @@ final class Output {
         this.shape = shape;
     }
 
-    /** How many blocks one attempt makes for an edge. */
-    static int width(EdgeShape edge) {
-        return edge.spread() == Spread.PARTITIONED ? edge.partitions() : 1;
-    }
-
     static int placeOf(EdgeShape edge, int partition) {
         return edge.spread() == Spread.PARTITIONED ? partition : 0;
     }
@@ -37,7 +32,7 @@ final class Output {
     /** Takes over the caller's use of the block. */
     void put(Block block) {
         EdgeShape edge = shape.edges().get(block.edge);
-        @Nullable Block[] blocks = byEdge.computeIfAbsent(block.edge, _ -> new Block[width(edge)]);
+        @Nullable Block[] blocks = byEdge.computeIfAbsent(block.edge, _ -> new Block[edge.blocksPerAttempt()]);
         int place = placeOf(edge, block.partition);
         if (blocks[place] == null) {
             blocks[place] = block;
@@ -70,7 +65,7 @@ final class Output {
 
     boolean hasAllDurableBlocks(int stage) {
         return durableEdges(stage).stream()
-                .allMatch(edge -> blocks(edge).size() == width(shape.edges().get(edge)));
+                .allMatch(edge -> blocks(edge).size() == shape.edges().get(edge).blocksPerAttempt());
     }
 
     private List<Integer> durableEdges(int stage) {

@@ -31,6 +31,10 @@ public record RunShape(String run, long id, List<Peer> roster, List<StageShape> 
             return spread == Spread.BROADCAST ? 0 : consumerTask;
         }
 
+        public int blocksPerAttempt() {
+            return spread == Spread.PARTITIONED ? partitions : 1;
+        }
+
         /** Whether producers forget blocks that their homes have. */
         public boolean forgets() {
             return mode == Edge.Mode.STREAM && spread == Spread.PARTITIONED;

@@ -1,0 +1,41 @@
+package reckon.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** A network link and a disk, each of which does one thing at a time. */
+final class Machine {
+    /** Work that is served in the order of its arrival. */
+    static final class Line {
+        private final double bytesPerSecond;
+        private long freeMicros;
+
+        Line(double bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+
+        /** Returns when the bytes are through. */
+        long pass(long bytes, long nowMicros) {
+            freeMicros = Math.max(freeMicros, nowMicros) + Events.micros(bytes / bytesPerSecond);
+            return freeMicros;
+        }
+    }
+
+    final String name;
+    final Line out;
+    final Line in;
+    final Line disk;
+    final List<SimulatedWorker> workers = new ArrayList<>();
+    double slowness = 1;
+    /** A destroyed machine does not even refuse connections. */
+    boolean destroyed;
+
+    boolean diskFull;
+
+    Machine(String name, ClusterModel model) {
+        this.name = name;
+        this.out = new Line(model.wireBytesPerSecond());
+        this.in = new Line(model.wireBytesPerSecond());
+        this.disk = new Line(model.diskBytesPerSecond());
+    }
+}

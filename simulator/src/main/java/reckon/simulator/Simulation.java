@@ -1,0 +1,151 @@
+package reckon.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import reckon.exchange.Job;
+import reckon.ledger.Command;
+import reckon.ledger.Run;
+import reckon.plan.ReckonException;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+
+/** A cluster and its clients. It is up and idle once it is constructed. */
+final class Simulation {
+    private static final double START_SECONDS = 2.5;
+    private static final double CLIENT_SECONDS = 0.1;
+    /** Long enough for a new leader to end the runs that only workers remember. */
+    private static final double CLEAN_UP_SECONDS = 45;
+
+    final Events events = new Events();
+    final Network network = new Network(events);
+    final Promises promises = new Promises(this);
+    final List<Machine> machines = new ArrayList<>();
+    final ClusterModel model;
+    final SplittableRandom random;
+    final Consensus consensus;
+
+    // For scenarios to set.
+    BiConsumer<SimulatedWorker, Job> onStart = (_, _) -> {};
+    BiConsumer<SimulatedWorker, Job> onFinish = (_, _) -> {};
+    Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
+    double rejectedShare;
+    /** How often a client submits its key again after a failure. */
+    int resubmissions;
+
+    /** Real time, and so the one figure that a seed does not fix. */
+    long schedulerNanos;
+
+    private final Map<String, Submission> byKey = new LinkedHashMap<>();
+    private final Map<String, Submission> byRunId = new HashMap<>();
+    private int undecided;
+    private int lives;
+
+    Simulation(ClusterModel model, long seed) {
+        this.model = model;
+        this.random = new SplittableRandom(seed);
+        this.consensus = new Consensus(this);
+        consensus.start();
+        for (int machine = 0; machine < model.machines(); machine++) {
+            addMachine();
+        }
+        for (int slow = 0; slow < Math.round(model.slowShare() * model.machines()); slow++) {
+            machines.get(random.nextInt(machines.size())).slowness = ClusterModel.SLOW_FACTOR;
+        }
+        events.runUntil(() -> false, START_SECONDS);
+    }
+
+    void addMachine() {
+        var machine = new Machine("m" + machines.size(), model);
+        machines.add(machine);
+        for (int worker = 0; worker < model.workersPerMachine(); worker++) {
+            startWorker(machine, machine.name + "w" + worker, null);
+        }
+    }
+
+    /** @param address null for one that no worker has had */
+    void startWorker(Machine machine, String id, @Nullable String address) {
+        var worker = new SimulatedWorker(id, address == null ? id + ":" + lives++ : address, machine, this);
+        machine.workers.add(worker);
+        network.attach(worker);
+    }
+
+    List<SimulatedWorker> workers() {
+        return machines.stream()
+                .flatMap(machine -> machine.workers.stream())
+                .filter(Node::isAlive)
+                .toList();
+    }
+
+    Submission submit(StagePlan plan, boolean drawsNumbers) {
+        var submission = new Submission("night" + byKey.size(), plan, drawsNumbers, events.seconds());
+        byKey.put(submission.key, submission);
+        undecided++;
+        follow(submission, "");
+        return submission;
+    }
+
+    /** What a client does: repeats its key until it learns the outcome. */
+    private void follow(Submission submission, String failedRunId) {
+        if (submission.isPublished()) {
+            return;
+        }
+        Run run = consensus.view().run(submission.key).orElse(null);
+        boolean hasFailed = run != null && run.state() == Run.State.FAILED;
+        if (run != null && hasFailed && !run.id().equals(failedRunId)) {
+            submission.failures.add(run.result().error());
+            if (submission.failures.size() > resubmissions) {
+                undecided--;
+                return;
+            }
+        }
+        SimulatedCoordinator leader = consensus.leader();
+        if (leader != null && (run == null || hasFailed)) {
+            var admit = new Command.Admit(
+                    submission.key, submission.key, submission.drawsNumbers, false, events.millis(), 0, new byte[0]);
+            leader.handle(() -> leader.admit(admit));
+        }
+        events.after(CLIENT_SECONDS, () -> follow(submission, run != null && hasFailed ? run.id() : failedRunId));
+    }
+
+    /** Returns whether every key was published, or given up by its client, in time. */
+    boolean finish(double limitSeconds) {
+        return events.runUntil(() -> undecided == 0, limitSeconds);
+    }
+
+    /** Once all runs have ended and all faults are mended, the workers must let go of everything. */
+    void checkScratchIsCollected() {
+        for (int second = 0; second < CLEAN_UP_SECONDS; second++) {
+            if (workers().stream().allMatch(worker -> worker.runs.isEmpty() && worker.store.pages == 0)) {
+                return;
+            }
+            events.runUntil(() -> false, 1);
+        }
+        throw new BrokenPromise("Workers still hold pages or runs after the last run has ended");
+    }
+
+    Submission running(Run run) {
+        return byRunId.computeIfAbsent(run.id(), _ -> Objects.requireNonNull(byKey.get(run.key())));
+    }
+
+    Submission submissionOf(String runId) {
+        return Objects.requireNonNull(byRunId.get(runId));
+    }
+
+    void published(Submission submission) {
+        submission.seconds = events.seconds() - submission.submittedSeconds;
+        undecided--;
+    }
+
+    double taskSeconds(Stage stage) {
+        double sigma = Math.sqrt(Math.log1p(model.taskVariation() * model.taskVariation()));
+        return stage.taskSeconds() * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+    }
+}

@@ -1,0 +1,144 @@
+package reckon.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import reckon.exchange.Job;
+import reckon.exchange.Page;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskReport;
+import reckon.protocol.Result;
+import reckon.protocol.RunShape;
+import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.RunShape.Spread;
+import reckon.simulator.SimulatedPage.Content;
+
+/**
+ * Stands in for the kernel. A task's value is a hash of every page that it read, in order, and for a choice also of its
+ * attempt. So one missing, repeated, misplaced or unagreed page anywhere changes a published value.
+ */
+final class TaskModel {
+    static final String SERIES = "S";
+    private static final int NUMBERS_A_TASK = 3;
+    private static final int PAGE_BYTES = 1 << 20;
+    /** An edge with fewer bytes than this for each block leaves some of its blocks empty. */
+    private static final int LEAST_BLOCK_BYTES = 64;
+
+    final StagePlan plan;
+    private final RunShape shape;
+    private final boolean[] choices;
+    private final boolean drawsNumbers;
+
+    TaskModel(StagePlan plan, boolean drawsNumbers) {
+        this.drawsNumbers = drawsNumbers;
+        this.plan = plan;
+        this.shape = RunShape.of("", 0, List.of(), plan);
+        this.choices = new boolean[plan.stages().size()];
+        plan.rounds().forEach(round -> round.items().forEach(item -> choices[item.stage()] |= item.choice()));
+    }
+
+    boolean isChoice(int stage) {
+        return choices[stage];
+    }
+
+    List<Integer> inputs(int stage) {
+        return shape.stages().get(stage).inputs();
+    }
+
+    /**
+     * Reads a job's input and adds its output.
+     *
+     * @param lastNumber where the series stood at admission; the last stage draws from it
+     */
+    TaskReport execute(Job job, long lastNumber, Function<Content, Page> store) {
+        long value = start(job.stage(), job.task(), job.attempt());
+        for (int edge : inputs(job.stage())) {
+            for (Page page : job.pages(edge)) {
+                value = fold(value, ((SimulatedPage) page).content());
+            }
+        }
+        List<TaskReport.Sent> sent = new ArrayList<>();
+        for (int edge : shape.stages().get(job.stage()).outputs()) {
+            EdgeShape edgeShape = shape.edges().get(edge);
+            long rows = 0;
+            long bytes = 0;
+            for (int place = 0; place < edgeShape.blocksPerAttempt(); place++) {
+                int partition = edgeShape.spread() == Spread.FORWARD ? job.task() : place;
+                for (Content content : block(edge, job.task(), partition, value)) {
+                    job.add(edge, partition, store.apply(content), 1);
+                    rows++;
+                    bytes += content.bytes();
+                }
+            }
+            sent.add(new TaskReport.Sent(edge, rows, bytes, value));
+        }
+        var file = new TaskReport.OutputFile("t", Long.toString(job.attempt()), value, lastNumber);
+        return new TaskReport(0, sent, List.of(file), drawn(job));
+    }
+
+    private List<TaskReport.Drawn> drawn(Job job) {
+        if (!drawsNumbers || job.stage() + 1 < plan.stages().size()) {
+            return List.of();
+        }
+        long lowest = (long) NUMBERS_A_TASK * job.task() + 1;
+        long digest = 0;
+        for (long ordinal = lowest; ordinal < lowest + NUMBERS_A_TASK; ordinal++) {
+            digest += TaskReport.Drawn.digestOf(ordinal);
+        }
+        return List.of(new TaskReport.Drawn(0, SERIES, NUMBERS_A_TASK, lowest, lowest + NUMBERS_A_TASK - 1, digest));
+    }
+
+    /** The value of every task as one machine would compute it, given the attempts that made the choices. */
+    long[][] reference(long[][] attempts) {
+        long[][] values = new long[plan.stages().size()][];
+        for (int stage = 0; stage < values.length; stage++) {
+            values[stage] = new long[shape.stages().get(stage).tasks()];
+            for (int task = 0; task < values[stage].length; task++) {
+                long value = start(stage, task, attempts[stage][task]);
+                for (int edge : inputs(stage)) {
+                    value = foldEdge(
+                            value, edge, task, values[shape.edges().get(edge).producer()]);
+                }
+                values[stage][task] = value;
+            }
+        }
+        return values;
+    }
+
+    private long foldEdge(long start, int edge, int task, long[] producers) {
+        EdgeShape edgeShape = shape.edges().get(edge);
+        boolean forward = edgeShape.spread() == Spread.FORWARD;
+        long value = start;
+        for (int producer = forward ? task : 0; producer < (forward ? task + 1 : producers.length); producer++) {
+            for (Content content : block(edge, producer, edgeShape.partitionOf(task), producers[producer])) {
+                value = fold(value, content);
+            }
+        }
+        return value;
+    }
+
+    private long start(int stage, int task, long attempt) {
+        return Result.term(stage, Result.term(task, choices[stage] ? attempt : 0));
+    }
+
+    private static long fold(long value, Content page) {
+        long place =
+                Result.term(page.edge(), Result.term(page.producer(), Result.term(page.partition(), page.index())));
+        return Result.term(page.bytes(), 31 * value + place + page.value());
+    }
+
+    private List<Content> block(int edge, int producer, int partition, long value) {
+        EdgeShape edgeShape = shape.edges().get(edge);
+        long blocks = (long) shape.stages().get(edgeShape.producer()).tasks() * edgeShape.blocksPerAttempt();
+        long bytes = plan.edges().get(edge).bytes() / blocks;
+        if (bytes < LEAST_BLOCK_BYTES) {
+            boolean isEmpty = Math.floorMod(Result.term(producer, partition), LEAST_BLOCK_BYTES) > bytes;
+            bytes = isEmpty ? 0 : LEAST_BLOCK_BYTES;
+        }
+        List<Content> pages = new ArrayList<>(1);
+        for (long left = bytes; left > 0; left -= PAGE_BYTES) {
+            pages.add(new Content(edge, producer, partition, pages.size(), value, (int) Math.min(left, PAGE_BYTES)));
+        }
+        return pages;
+    }
+}

@@ -1,0 +1,199 @@
+package reckon.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import reckon.plan.Edge;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.simulator.Network.Packet;
+import reckon.simulator.SimulatedPage.Content;
+
+/** Random plans on a random cluster under a storm of random faults, all from one seed. */
+final class RandomNight {
+    private static final int COPIES = 3;
+    private static final double STORM_SECONDS = 8;
+    private static final double LONGEST_FAULT_SECONDS = 6;
+
+    final Simulation simulation;
+    final Faults faults;
+    final List<Submission> submissions = new ArrayList<>();
+    private final SplittableRandom random;
+    private int destroyed;
+
+    RandomNight(long seed) {
+        random = new SplittableRandom(seed);
+        int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
+        var model = ClusterModel.of(machines, random.nextInt(1, 4), random.nextInt(1, 3));
+        simulation = new Simulation(model.withNoise(0.4, 0), seed);
+        faults = new Faults(simulation);
+    }
+
+    /** Throws if a promise is broken, or if a key is not published soon after the faults have stopped. */
+    RandomNight run() {
+        simulation.resubmissions = 3;
+        simulation.rejectedShare = random.nextBoolean() ? 0 : 0.2;
+        for (int run = random.nextInt(1, 4); run > 0; run--) {
+            StagePlan plan = plan();
+            boolean drawsNumbers = random.nextBoolean();
+            simulation.events.after(random.nextDouble(3), () -> submissions.add(simulation.submit(plan, drawsNumbers)));
+        }
+        for (int fault = random.nextInt(1, 12); fault > 0; fault--) {
+            simulation.events.after(random.nextDouble(STORM_SECONDS), this::strike);
+        }
+        simulation.events.runUntil(() -> false, STORM_SECONDS + LONGEST_FAULT_SECONDS);
+        if (!simulation.finish(300) || !submissions.stream().allMatch(Submission::isPublished)) {
+            throw new BrokenPromise("Not published after the faults stopped: " + describe());
+        }
+        simulation.checkScratchIsCollected();
+        return this;
+    }
+
+    String describe() {
+        List<String> waits = new ArrayList<>();
+        simulation
+                .consensus
+                .view()
+                .undecided()
+                .forEach(run -> simulation
+                        .consensus
+                        .leader()
+                        .schedule(scheduler -> waits.add(scheduler
+                                .view(run.id())
+                                .map(view -> view.waitingFor())
+                                .orElse("?"))));
+        return simulation.model.machines() + " machines " + faults.fired + " "
+                + submissions.stream()
+                        .map(run -> run.seconds + " s " + run.failures)
+                        .toList() + " " + waits;
+    }
+
+    private StagePlan plan() {
+        var plan = new PlanBuilder();
+        int machines = simulation.model.machines();
+        int widest = Math.min(60, 4 * simulation.model.workers());
+        int stages = random.nextInt(2, 9);
+        for (int stage = 0; stage < stages; stage++) {
+            double seconds = random.nextBoolean() ? 0.01 : random.nextDouble(0.6);
+            int tasks = random.nextInt(4) == 0 ? 1 : random.nextInt(1, widest + 1);
+            if (stage == 0 || random.nextInt(5) == 0) {
+                int[] inputs = stage > 0 && random.nextBoolean() ? new int[] {broadcast(plan, stage)} : new int[0];
+                plan.scan(tasks, seconds, machines, random.nextBoolean() ? 0 : COPIES, inputs);
+            } else {
+                int width = random.nextBoolean() ? plan.tasks(random.nextInt(stage)) : tasks;
+                int before = stage;
+                plan.stage(
+                        width,
+                        seconds,
+                        IntStream.range(0, random.nextInt(1, 4))
+                                .map(_ -> input(plan, before, width))
+                                .toArray());
+            }
+            if (random.nextInt(4) == 0) {
+                plan.round(random.nextInt(3) == 0, stage, stage);
+            }
+        }
+        return plan.build();
+    }
+
+    private int input(PlanBuilder plan, int stage, int tasks) {
+        int producer = random.nextInt(stage);
+        plan.mode = pick(List.of(Edge.Mode.values()));
+        List<Edge> reusable = plan.edges().stream()
+                .filter(edge -> edge.partitions() == tasks || edge.routing() instanceof Edge.Routing.Broadcast)
+                .toList();
+        return switch (random.nextInt(5)) {
+            case 0 -> broadcast(plan, stage);
+            case 1 ->
+                reusable.isEmpty() ? broadcast(plan, stage) : pick(reusable).id();
+            default ->
+                plan.tasks(producer) == tasks && random.nextBoolean()
+                        ? plan.forward(producer, bytes())
+                        : plan.hash(producer, tasks, bytes());
+        };
+    }
+
+    private int broadcast(PlanBuilder plan, int stage) {
+        return plan.broadcast(random.nextInt(stage), bytes() / 50);
+    }
+
+    private long bytes() {
+        return (long) Math.pow(10, random.nextDouble(2, 8.3));
+    }
+
+    private void strike() {
+        List<SimulatedWorker> workers = simulation.workers();
+        if (workers.isEmpty()) {
+            return;
+        }
+        SimulatedWorker worker = pick(workers);
+        SimulatedCoordinator leader = simulation.consensus.leader();
+        Machine other = random.nextInt(3) == 0 ? leader.machine : pick(workers).machine;
+        double seconds = random.nextDouble(0.05, LONGEST_FAULT_SECONDS);
+        switch (random.nextInt(15)) {
+            case 0 -> faults.kill(worker, seconds, random.nextBoolean());
+            case 1 -> List.copyOf(worker.machine.workers).forEach(each -> faults.kill(each, seconds, true));
+            case 2 -> {
+                // The input has to survive, or the run rightly fails.
+                if (++destroyed < Math.min(COPIES, simulation.model.machines())) {
+                    faults.destroy(worker.machine, seconds);
+                }
+            }
+            case 3 -> faults.pause(worker, seconds);
+            case 4 -> faults.pause(leader, seconds);
+            case 5 -> {
+                if (leader.isAlive()) {
+                    faults.kill(leader, seconds);
+                }
+            }
+            case 6 -> faults.isolate(List.of(worker.machine, other), seconds);
+            case 7 -> faults.cutOneWay(worker.machine, other, seconds);
+            case 8 -> faults.cutOneWay(other, worker.machine, seconds);
+            case 9 -> faults.rot(worker);
+            case 10 -> faults.fillDisk(worker.machine, Math.min(seconds, 0.2));
+            case 11 -> faults.slowDown(worker.machine, 10, seconds);
+            case 12 -> simulation.addMachine();
+            case 13 -> failTasks(seconds);
+            default -> mangleMessages(seconds);
+        }
+    }
+
+    private void failTasks(double seconds) {
+        faults.fired.add("tasks fail");
+        simulation.taskFailure =
+                _ -> random.nextInt(20) == 0 ? new ReckonException(ReckonException.Kind.TRANSIENT, "hiccup") : null;
+        simulation.events.after(seconds, () -> simulation.taskFailure = _ -> null);
+    }
+
+    private void mangleMessages(double seconds) {
+        faults.fired.add("messages are mangled");
+        simulation.network.tap = (_, _, packet) ->
+                random.nextInt(30) == 0 ? pick(List.of(Mangling.values())).of(packet) : List.of(packet);
+        simulation.events.after(seconds, () -> simulation.network.tap = null);
+    }
+
+    private <T> T pick(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+
+    enum Mangling {
+        DROP,
+        REPEAT,
+        TRUNCATE,
+        FLIP;
+
+        List<Packet> of(Packet packet) {
+            List<Content> payloads = new ArrayList<>(packet.payloads());
+            if (this == DROP || this == REPEAT || payloads.isEmpty()) {
+                return this == DROP ? List.of() : List.of(packet, packet);
+            }
+            Content last = payloads.removeLast();
+            if (this == FLIP) {
+                payloads.add(new Content(
+                        last.edge(), last.producer(), last.partition(), last.index(), last.value() ^ 1, last.bytes()));
+            }
+            return List.of(new Packet(packet.message(), payloads));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package reckon.simulator;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/** Runs the random nights from one seed up to another, and prints what went wrong and why runs failed. */
+final class Seeds {
+    private Seeds() {}
+
+    public static void main(String[] arguments) {
+        Map<String, Long> counts = new ConcurrentSkipListMap<>();
+        Map<String, Long> examples = new ConcurrentSkipListMap<>();
+        var shown = new AtomicLong();
+        LongStream.range(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]))
+                .parallel()
+                .forEach(seed -> {
+                    try {
+                        RandomNight night = new RandomNight(seed).run();
+                        counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
+                        for (Submission run : night.submissions) {
+                            counts.merge("keys published", 1L, Long::sum);
+                            counts.merge("restarts for a lost choice", (long) run.restarts, Long::sum);
+                            for (String failure : run.failures) {
+                                String kind = "failed first: " + failure.replaceAll("[0-9]+", "N");
+                                counts.merge(kind, 1L, Long::sum);
+                                examples.merge(kind, seed, Math::min);
+                            }
+                        }
+                    } catch (RuntimeException e) {
+                        counts.merge("BROKEN", 1L, Long::sum);
+                        if (shown.incrementAndGet() <= 12) {
+                            System.out.println("seed " + seed + ": " + e + " at " + e.getStackTrace()[0]);
+                        }
+                    }
+                });
+        counts.forEach((what, count) -> System.out.println(
+                count + " " + what + (examples.containsKey(what) ? ", seed " + examples.get(what) : "")));
+    }
+}
