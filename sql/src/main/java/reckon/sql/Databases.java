@@ -15,12 +15,18 @@ import org.jspecify.annotations.Nullable;
 /** Opens in-memory DuckDB databases that can touch only the folders that they are given. */
 public final class Databases {
     /**
+     * This optimiser turns some averages into a division of doubles, depending on what else the query computes. That
+     * changes the last bit of a quarter of decimal averages, so it is off wherever results are made.
+     */
+    static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
+
+    /**
      * For SQL from {@link SqlWriter}. Join order and build side are the planner's, and the other rewrites here may scan
      * a source twice, which gives no rows and no error if it can be read only once.
      */
     public static final String PLANNED_SQL_DISABLES =
             "join_order,build_side_probe_side,window_self_join,late_materialization,top_n_window_elimination,"
-                    + "common_subplan";
+                    + "common_subplan," + UNEVEN_AVERAGES;
 
     /**
      * @param memoryBytes 0 leaves the limit to DuckDB

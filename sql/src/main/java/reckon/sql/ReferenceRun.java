@@ -75,8 +75,8 @@ public record ReferenceRun(
         List<Path> folders = List.of(input.toRealPath(), links.resolve("input"), links.resolve("published"), out);
         int line = 1;
         ReckonException.Kind kind = ReckonException.Kind.USAGE;
-        try (Session session =
-                new Session(Databases.open(new Databases.Settings(threads, 0, spill, timeZone, folders, "")))) {
+        try (Session session = new Session(Databases.open(
+                new Databases.Settings(threads, 0, spill, timeZone, folders, Databases.UNEVEN_AVERAGES)))) {
             List<Definition> definitions = Script.parse(sql);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;

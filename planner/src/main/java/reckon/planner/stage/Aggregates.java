@@ -71,7 +71,7 @@ final class Aggregates {
 
     private Optional<List<SplitCall>> split(List<AggregateCall> calls) {
         List<SplitCall> split = calls.stream()
-                .flatMap(call -> SplitCall.of(call, false, graph).stream())
+                .flatMap(call -> SplitCall.of(call, graph).stream())
                 .toList();
         return split.size() == calls.size() ? Optional.of(split) : Optional.empty();
     }
@@ -150,12 +150,9 @@ final class Aggregates {
                 : List.of();
     }
 
-    /** The call over rows that are distinct already. An average stays as it is, since the plain one rounds differently. */
+    /** The call over rows that are distinct already. */
     private static AggregateCall withoutDistinct(AggregateCall call) {
-        boolean stays = call.function().equals("avg")
-                || call.function().equals("mean")
-                || distinctOn(call).isEmpty();
-        return stays
+        return distinctOn(call).isEmpty()
                 ? call
                 : new AggregateCall(
                         call.result(), call.function(), call.arguments(), false, call.filter(), call.orderBy());

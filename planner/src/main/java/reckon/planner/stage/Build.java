@@ -22,11 +22,13 @@ final class Build {
 
     /** The columns {@code from} under the ids {@code to}, by position. */
     static Rel.Project rename(Rel input, List<Column> from, List<Column> to) {
-        return new Rel.Project(
-                input,
-                IntStream.range(0, from.size())
-                        .mapToObj(i -> new Assignment(to.get(i), from.get(i).ref()))
-                        .toList());
+        return new Rel.Project(input, Assignment.pairs(to, from));
+    }
+
+    /** Whether it passes a column on as it is. Under another type it is a cast, and would hash differently. */
+    static boolean isRename(Assignment assignment) {
+        return assignment.value() instanceof Expr.Ref ref
+                && ref.type().equals(assignment.column().type());
     }
 
     /** Keys under which NULL matches NULL, as it does in a group. */

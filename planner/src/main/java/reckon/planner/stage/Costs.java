@@ -41,10 +41,8 @@ public final class Costs {
         if (source.spec().format() == SourceSpec.Format.CSV) {
             return source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum() / CSV_BYTES_PER_SECOND;
         }
-        List<String> names = Lists.map(columns, Column::name);
-        double bytes = source.fields().stream()
-                .filter(field -> names.contains(field.name()))
-                .mapToDouble(Source.Field::bytes)
+        double bytes = columns.stream()
+                .mapToDouble(column -> source.storedBytes(column.name()))
                 .sum();
         return bytes / PARQUET_BYTES_PER_SECOND + (double) source.rows() * 5e-9;
     }

@@ -33,6 +33,9 @@ public final class EdgePrices {
     /** A lost machine undoes its own share of the run in any case. Streamed edges may add half as much, or this share. */
     private static final double LEAST_SHARE_AT_RISK = 0.005;
 
+    /** The share of the run's time below which a saving is not worth a worse worst night. */
+    private static final double LEAST_SAVING = 0.001;
+
     private final StagePlan plan;
     private final PlanOptions options;
     private final PlanOptions.Cluster cluster;
@@ -104,6 +107,9 @@ public final class EdgePrices {
         Edge.Mode safe = keep <= durable ? Edge.Mode.KEEP : Edge.Mode.DURABLE;
         if (stream > Math.min(keep, durable)) {
             return new Price(stream, keep, durable, safe, "cheapest");
+        }
+        if (failures > 0 && keep - stream < timeline.seconds() * LEAST_SAVING) {
+            return new Price(stream, keep, durable, safe, "streaming would save next to nothing");
         }
         return staysHome(edge) || failures == 0 || risk(rerun.all())
                 ? new Price(stream, keep, durable, Edge.Mode.STREAM, "cheapest")

@@ -16,7 +16,7 @@ final class Exchanges {
     private static final int RESIZE_FACTOR = 4;
 
     /** If the estimate is far too low, a writer still gets the rows of only so many tasks. */
-    private static final int MOST_TASKS_PER_WRITER = 32;
+    private static final int MOST_TASKS_PER_WRITER = 8;
 
     private record Move(Rows rows, Edge.Routing routing, int partitions) {}
 

@@ -129,11 +129,10 @@ final class Joins {
                         .orElseThrow()));
     }
 
+    /** A worker builds on a broadcast once, for all of its tasks. */
     private double broadcastSeconds(Rows left, Rows right, double rows) {
         double build = right.count() * Costs.BUILD_ROW_SECONDS + graph.bytes(right) / Costs.CODEC_BYTES_PER_SECOND;
-        return exchanges.broadcastSeconds(right, left.tasks())
-                + build * Math.ceilDiv(left.tasks(), cluster.slots())
-                + probeSeconds(left, rows, left.tasks());
+        return exchanges.broadcastSeconds(right, left.tasks()) + build + probeSeconds(left, rows, left.tasks());
     }
 
     private double seconds(Partitioning partitioning, Rel.Join join, Rows left, Rows right, double rows) {
@@ -209,7 +208,7 @@ final class Joins {
         if (!join.condition().equals(Expr.Literal.TRUE)) {
             return right;
         }
-        List<Column> keys = Lists.distinct(Lists.map(join.keys(), Rel.JoinKey::right));
+        List<Column> keys = Lists.distinct(join.rightKeys());
         double left = Context.rowsAfterCombining(right, context.estimator().distinct(join.right(), keys));
         return left * 2 <= right.count() || context.grouping().isHot(join.right(), keys, right.tasks())
                 ? graph.map(right, left, part -> new Rel.Aggregate(part, keys, List.of()))

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
-import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 
@@ -38,10 +37,8 @@ final class LaterKeys {
             case Rel.Aggregate aggregate ->
                 visit(aggregate.input(), plus(within(later, aggregate.keys()), aggregate.keys()));
             case Rel.Join join -> {
-                visit(
-                        join.left(),
-                        plus(within(later, join.left().columns()), Lists.map(join.keys(), Rel.JoinKey::left)));
-                visit(join.right(), plus(List.of(), Lists.map(join.keys(), Rel.JoinKey::right)));
+                visit(join.left(), plus(within(later, join.left().columns()), join.leftKeys()));
+                visit(join.right(), plus(List.of(), join.rightKeys()));
             }
             case Rel.Union union ->
                 union.branches()
@@ -63,8 +60,7 @@ final class LaterKeys {
         return nonEmpty(Lists.map(
                 later,
                 keys -> assignments.stream()
-                        .filter(assignment ->
-                                keys.contains(assignment.column()) && assignment.value() instanceof Expr.Ref)
+                        .filter(assignment -> keys.contains(assignment.column()) && Build.isRename(assignment))
                         .map(assignment -> assignment.value().reads().getFirst())
                         .toList()));
     }

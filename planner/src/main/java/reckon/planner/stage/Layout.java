@@ -5,7 +5,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
-import reckon.plan.Expr;
 import reckon.plan.Rel;
 
 /**
@@ -49,7 +48,8 @@ record Layout(int origin, int tasks, List<List<Column>> keys) {
 
     private static List<Column> copies(Rel.Project project, List<Column> key) {
         return project.assignments().stream()
-                .filter(assignment -> assignment.value() instanceof Expr.Ref(Column source) && key.contains(source))
+                .filter(assignment -> Build.isRename(assignment)
+                        && key.containsAll(assignment.value().reads()))
                 .map(Assignment::column)
                 .toList();
     }

@@ -31,8 +31,7 @@ final class OperatorText {
                                                 project.assignments(), made -> !(made.value() instanceof Expr.Ref)),
                                         Assignment::column));
             case Rel.Join join ->
-                join.kind().name().toLowerCase(Locale.ROOT) + " join"
-                        + listed(" on ", Lists.map(join.keys(), Rel.JoinKey::left));
+                join.kind().name().toLowerCase(Locale.ROOT) + " join" + listed(" on ", join.leftKeys());
             case Rel.Aggregate aggregate ->
                 (aggregate.calls().isEmpty() ? "distinct" : "aggregate") + listed(" by ", aggregate.keys());
             case Rel.Window window ->

@@ -11,11 +11,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
+import reckon.plan.Type;
 import reckon.planner.Planned;
 import reckon.planner.estimate.Estimator;
 
@@ -99,12 +102,9 @@ final class Placement {
 
     private Placed placeOver(Rel operator, List<Rows> inputs) {
         return switch (operator) {
-            case Rel.Scan scan -> Placed.inPlace(scan(scan));
-            case Rel.Values _ -> Placed.inPlace(Rows.of(graph.add(operator, estimator.rows(operator))));
-            case Rel.Read read ->
-                Placed.inPlace(graph.map(
-                        Objects.requireNonNull(steps.get(read.step()), read.step()),
-                        rows -> new Rel.Project(rows, read.assignments())));
+            case Rel.Scan scan -> Placed.inPlace(withAColumn(scan(scan)));
+            case Rel.Values _ -> Placed.inPlace(withAColumn(Rows.of(graph.add(operator, estimator.rows(operator)))));
+            case Rel.Read read -> Placed.inPlace(read(read));
             case Rel.Filter _, Rel.Project _, Rel.Unnest _ -> inPlace(operator, inputs.getFirst());
             case Rel.Union union -> Placed.inPlace(union(union, inputs));
             case Rel.Join join -> new Joins(context).place(join, inputs.get(0), inputs.get(1));
@@ -125,6 +125,25 @@ final class Placement {
         return Placed.inPlace(graph.map(input, estimator.rows(operator), rows -> operator.mapInputs(_ -> rows)));
     }
 
+    private Rows read(Rel.Read read) {
+        return project(Objects.requireNonNull(steps.get(read.step()), read.step()), read.assignments());
+    }
+
+    private Rows withAColumn(Rows rows) {
+        return rows.columns().isEmpty() ? project(rows, List.of()) : rows;
+    }
+
+    private Rows project(Rows input, List<Assignment> assignments) {
+        List<Assignment> some =
+                assignments.isEmpty() ? List.of(new Assignment(standIn(), Expr.Literal.TRUE)) : assignments;
+        return graph.map(input, rows -> new Rel.Project(rows, some));
+    }
+
+    /** Projections and edges need a column, even for rows that are only counted. */
+    private Column standIn() {
+        return graph.column("present", Type.BOOLEAN);
+    }
+
     private Rows scan(Rel.Scan scan) {
         Source source = pipeline.sources().get(scan.source());
         SplitBundler bundler = new SplitBundler(source, Costs.scanSeconds(source, scan.columns()));
@@ -137,11 +156,12 @@ final class Placement {
         if (inputs.isEmpty()) {
             return Rows.of(graph.add(new Rel.Values(union.columns(), List.of()), 1));
         }
+        List<Column> united = union.columns().isEmpty() ? List.of(standIn()) : union.columns();
         List<Node> parts = new ArrayList<>();
         for (int i = 0; i < inputs.size(); i++) {
             List<Column> columns = union.branches().get(i).columns();
             parts.addAll(
-                    graph.map(inputs.get(i), rows -> Build.keep(rows, columns)).parts());
+                    project(inputs.get(i), Lists.map(columns, Assignment::keep)).parts());
         }
         Rows singles = new Rows(Lists.filter(parts, part -> part.tasks() == 1));
         boolean singlesFit = !singles.parts().isEmpty() && exchanges.partitions(singles) == 1;
@@ -150,10 +170,10 @@ final class Placement {
                 part -> singlesFit && part.tasks() == 1 ? -1 : part.layout().origin());
         return new Rows(Lists.map(together, group -> {
             Node first = group.getFirst();
-            Rel united = group.size() == 1
-                    ? Build.rename(first.handle(), first.columns(), union.columns())
-                    : new Rel.Union(Lists.map(group, Node::handle), union.columns());
-            return graph.add(united, new Rows(group).count());
+            Rel part = group.size() == 1
+                    ? Build.rename(first.handle(), first.columns(), united)
+                    : new Rel.Union(Lists.map(group, Node::handle), united);
+            return graph.add(part, new Rows(group).count());
         }));
     }
 

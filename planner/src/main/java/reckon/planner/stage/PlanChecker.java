@@ -111,7 +111,7 @@ public final class PlanChecker {
             require(
                     Collections.disjoint(join.left().columns(), join.right().columns()),
                     "joins sides that share a column");
-            requireSameTypes(Lists.map(join.keys(), Rel.JoinKey::left), Lists.map(join.keys(), Rel.JoinKey::right));
+            requireSameTypes(join.leftKeys(), join.rightKeys());
         }
     }
 

@@ -54,12 +54,12 @@ record SplitCall(List<Partial> partials, Function<List<Expr>, Expr> finish) {
             Set.of(Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT, Type.Kind.HUGEINT, Type.Kind.DECIMAL);
 
     /** Empty for a call whose value depends on the order or on all of its rows at once. */
-    static Optional<SplitCall> of(AggregateCall call, boolean overFrame, Graph graph) {
+    static Optional<SplitCall> of(AggregateCall call, Graph graph) {
         if (!call.orderBy().isEmpty()) {
             return Optional.empty();
         }
         if (call.function().equals("avg") || call.function().equals("mean")) {
-            return call.distinct() ? Optional.empty() : average(call, overFrame, graph);
+            return call.distinct() ? Optional.empty() : average(call, graph);
         }
         return merge(call)
                 .filter(merge -> !call.distinct() || (merge != Merge.ADD && merge != Merge.XOR))
@@ -87,11 +87,10 @@ record SplitCall(List<Partial> partials, Function<List<Expr>, Expr> finish) {
     }
 
     /**
-     * DuckDB has two averages, which differ in the last bit for a quarter of decimal inputs. Its optimiser turns a plain
-     * one into a division of doubles. With a filter or a frame it divides in extended precision, which only its own
-     * {@code finalize} can repeat.
+     * DuckDB divides in extended precision. A division of doubles differs in the last bit for a quarter of decimal
+     * inputs, so the merged sum and count are handed back to its own {@code finalize}.
      */
-    private static Optional<SplitCall> average(AggregateCall call, boolean overFrame, Graph graph) {
+    private static Optional<SplitCall> average(AggregateCall call, Graph graph) {
         Type type = call.arguments().getFirst().type();
         if (!SUMMED_EXACTLY.contains(type.kind())) {
             return Optional.empty();
@@ -99,9 +98,7 @@ record SplitCall(List<Partial> partials, Function<List<Expr>, Expr> finish) {
         Type sum = type.kind() == Type.Kind.DECIMAL ? Type.decimal(38, type.scale()) : Type.HUGEINT;
         List<Partial> partials = List.of(
                 partial(call, "sum", sum, Merge.ADD, graph), partial(call, "count", Type.BIGINT, Merge.ADD, graph));
-        if (!overFrame && call.filter().equals(Expr.Literal.TRUE)) {
-            return Optional.of(new SplitCall(partials, merged -> Build.divide(merged.get(0), merged.get(1))));
-        }
+
         List<String> finalize = List.of(
                 "finalize(to_aggregate_state({'value': CAST(replace(CAST(coalesce(",
                 ", 0) AS VARCHAR), '.', '') AS HUGEINT), 'count': CAST(",

@@ -63,10 +63,7 @@ final class SpreadWindow {
         Rows cuts = cuts(tagged);
         Rows routed = graph.inOrderTo("route", () -> route(tagged, cuts));
         Optional<Expr> rim = formulas.neighbours().isEmpty() ? Optional.empty() : Optional.of(formulas.onRim());
-        Rows local = graph.map(
-                exchanges.direct(routed, range, ranges),
-                rows -> new Rel.Window(
-                        rows, Lists.join(keys(), cell), window.orderBy(), window.ties(), formulas.local()));
+        Rows local = graph.map(exchanges.direct(routed, range, ranges), this::onPieces);
         List<Rows> fromOthers = new ArrayList<>();
         Rows joined = local;
         if (!formulas.summaries().isEmpty()) {
@@ -126,6 +123,16 @@ final class SpreadWindow {
                         new Rel.AssignRange(
                                 new Rel.AssignRange(rows, peerOrder, peers, notAfter), reversed, peers, notBefore),
                         List.of(difference)));
+    }
+
+    private Rel onPieces(Rel rows) {
+        List<Column> piece = Lists.join(keys(), cell);
+        Rel ordered = formulas.local().isEmpty()
+                ? rows
+                : new Rel.Window(rows, piece, window.orderBy(), window.ties(), formulas.local());
+        return formulas.localTotals().isEmpty()
+                ? ordered
+                : new Rel.Window(ordered, piece, List.of(), List.of(), formulas.localTotals());
     }
 
     /** One row for each piece of a key at a cut: the piece, then its carries. */

@@ -76,7 +76,7 @@ final class StageSummary {
         int tasks = nodes.getFirst().tasks();
         double seconds = nodes.stream().mapToDouble(this::seconds).sum();
         for (Edge edge : received) {
-            double copies = edge.routing() instanceof Edge.Routing.Broadcast ? tasks : 1;
+            double copies = edge.routing() instanceof Edge.Routing.Broadcast ? Math.min(tasks, cluster.slots()) : 1;
             seconds += copies * (double) edge.bytes() / Costs.CODEC_BYTES_PER_SECOND;
         }
         for (Edge edge : sent) {
@@ -101,7 +101,9 @@ final class StageSummary {
         double seconds = node.inputs().isEmpty() ? 0 : node.inputs().getFirst().rows() * Costs.rowSeconds(operator);
         if (operator instanceof Rel.Join) {
             Node right = node.inputs().getLast();
-            seconds += right.rows() * Costs.BUILD_ROW_SECONDS * (right.isBroadcast() ? node.tasks() : 1);
+            seconds += right.rows()
+                    * Costs.BUILD_ROW_SECONDS
+                    * (right.isBroadcast() ? Math.min(node.tasks(), cluster.slots()) : 1);
         }
         if (graph.sinkOf(node).orElse(null) instanceof Stage.Sink.Write) {
             seconds += node.rows() * Costs.WRITE_ROW_SECONDS + node.tasks() * Costs.FILE_WRITE_SECONDS;

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Edge;
-import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Split;
 import reckon.plan.Stage;
@@ -168,7 +167,7 @@ final class StageWriter {
     private static Rel project(Rel.Project project) {
         Rel input = project.input();
         List<Assignment> assignments = project.assignments();
-        if (!assignments.stream().allMatch(made -> made.value() instanceof Expr.Ref)) {
+        if (!assignments.stream().allMatch(Build::isRename)) {
             return project;
         }
         List<Column> picked =

@@ -41,17 +41,19 @@ final class WindowFormulas {
     private final Map<AggregateCall, Column> summarised = new HashMap<>();
     private final Map<WindowCall, Column> computed = new HashMap<>();
     private final Column anyCount;
+    private final boolean everyPieceIsSummarised;
     private boolean mindsPeers;
     private boolean summarisesLocalResults;
 
-    private WindowFormulas(Graph graph) {
+    private WindowFormulas(Graph graph, boolean everyPieceIsSummarised) {
         this.graph = graph;
+        this.everyPieceIsSummarised = everyPieceIsSummarised;
         anyCount = graph.column("rows", Type.BIGINT);
     }
 
     /** Empty if one of the calls needs all the rows of a key in one task. */
     static Optional<WindowFormulas> of(Rel.Window window, Graph graph) {
-        WindowFormulas formulas = new WindowFormulas(graph);
+        WindowFormulas formulas = new WindowFormulas(graph, window.keys().isEmpty());
         for (WindowCall call : window.calls()) {
             Optional<Expr> value = formulas.formula(call);
             if (value.isEmpty()) {
@@ -135,19 +137,21 @@ final class WindowFormulas {
         return aggregate(AggregateCall.of(anyCount, "count_star"), frame).orElseThrow();
     }
 
-    /** The frame over the pieces is the frame over the rows, without the piece itself, which the local call covers. */
     private Optional<Expr> aggregate(AggregateCall call, WindowCall.Frame frame) {
-        return SplitCall.of(call, true, graph)
-                .map(split -> split.finish()
-                        .apply(Lists.map(
-                                split.partials(),
-                                partial -> partial.plus(
-                                        local(new WindowCall(partial.call(), frame, false))
-                                                .ref(),
-                                        carry(
-                                                partial.merging(summary(partial.call()), graph),
-                                                frame,
-                                                WindowCall.Exclusion.CURRENT_ROW)))));
+        return SplitCall.of(call, graph)
+                .map(split -> split.finish().apply(Lists.map(split.partials(), partial -> overFrame(partial, frame))));
+    }
+
+    /** The frame over the pieces is the frame over the rows, without the piece itself, which the local call covers. */
+    private Expr overFrame(SplitCall.Partial partial, WindowCall.Frame frame) {
+        AggregateCall merging = partial.merging(summary(partial.call()), graph);
+        if (everyPieceIsSummarised && isWhole(frame)) {
+            return Build.cast(
+                    carry(merging, frame, WindowCall.Exclusion.NO_OTHERS),
+                    partial.call().result().type());
+        }
+        Column own = local(new WindowCall(partial.call(), frame, false));
+        return partial.plus(own.ref(), carry(merging, frame, WindowCall.Exclusion.CURRENT_ROW));
     }
 
     private Optional<Expr> neighbour(WindowCall call) {
@@ -164,15 +168,17 @@ final class WindowFormulas {
         if (distance > FURTHEST_NEIGHBOUR) {
             return Optional.empty();
         }
+        // A lag or lead ignores its frame, and must not be taken for a total.
+        WindowCall unframed = new WindowCall(call.call(), WindowCall.Frame.DEFAULT, false);
         WindowCall across =
-                withResult(call, graph.copies(List.of(call.result())).getFirst());
+                withResult(unframed, graph.copies(List.of(call.result())).getFirst());
         neighbours.add(new Neighbour(across, distance));
         Expr nearEnd = call.function().equals("lag") ? nearStart(distance) : nearEnd(distance);
         // The rim's rows carry a mark, since NULL is a value like any other here.
         return Optional.of(Build.when(
                 Expr.and(List.of(nearEnd, new Expr.Not(new Expr.IsNull(anyCount.ref())))),
                 across.result().ref(),
-                local(call).ref()));
+                local(unframed).ref()));
     }
 
     private Expr nearStart(long distance) {
@@ -251,6 +257,10 @@ final class WindowFormulas {
         return Build.infix(value, "-", Expr.bigint(1));
     }
 
+    private static boolean isWhole(WindowCall.Frame frame) {
+        return frame.start().equals(WHOLE.start()) && frame.end().equals(WHOLE.end());
+    }
+
     private static boolean isOpenEnded(WindowCall.Frame frame) {
         return frame.exclusion() == WindowCall.Exclusion.NO_OTHERS
                 && frame.start().offset() == null
@@ -274,8 +284,14 @@ final class WindowFormulas {
                 result, call.function(), call.arguments(), call.distinct(), call.filter(), call.orderBy());
     }
 
+    /** The local calls that need the piece in order. They run together, so that they put identical rows in one order. */
     List<WindowCall> local() {
-        return List.copyOf(local);
+        return Lists.filter(local, call -> !isWhole(call.frame()));
+    }
+
+    /** The local calls over the whole piece. Apart from the others, they leave those to the faster ranking operator. */
+    List<WindowCall> localTotals() {
+        return Lists.filter(local, call -> isWhole(call.frame()));
     }
 
     List<AggregateCall> summaries() {

@@ -1,0 +1,155 @@
+package reckon.acceptance.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Rel;
+import reckon.planner.PlanOptions;
+import reckon.planner.Statistics;
+
+class SpreadWindowTest {
+    private static final int ROWS = 24_000;
+    private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(ROWS / 16);
+
+    @TempDir
+    static Path folder;
+
+    private static InProcess engine;
+
+    /** Key 7 has 40% of the rows and NULL 10%. Most rows have many peers, and a third of them have the value 50. */
+    @BeforeAll
+    static void writeInput() {
+        engine = new InProcess(folder);
+        engine.write("t", 16, """
+                SELECT range AS id,
+                       CASE WHEN hash(range) % 10 < 4 THEN 7 WHEN hash(range) % 10 > 4 THEN hash(range * 3) % 300 END::INT AS k,
+                       CASE WHEN hash(range * 5) % 3 = 0 THEN 50 WHEN hash(range * 5) % 40 > 1 THEN hash(range * 7) % 100 END::INT AS v,
+                       CASE WHEN range % 9 > 0 THEN (hash(range * 11) % 100000) / 100 END::DECIMAL(9, 2) AS amount,
+                       'w' || hash(range * 13) % 1000 AS word,
+                       ['0', '-0.0', 'NaN', '1.5', NULL, '-inf'][1 + range % 6]::DOUBLE AS measure
+                FROM range(24000)""");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    static Stream<String> windows() {
+        List<String> calls = List.of(
+                "row_number() OVER (%s ORDER BY v, id)",
+                "rank() OVER (%s ORDER BY v DESC NULLS FIRST)",
+                "rank() OVER (%s)",
+                "dense_rank() OVER (%s ORDER BY v, word)",
+                "dense_rank() OVER (%s ORDER BY measure)",
+                "ntile(7) OVER (%s ORDER BY v, id)",
+                "percent_rank() OVER (%s ORDER BY v)",
+                "cume_dist() OVER (%s ORDER BY measure DESC)",
+                "sum(amount) OVER (%s ORDER BY v)",
+                "sum(v) OVER (%s ORDER BY v, id ROWS UNBOUNDED PRECEDING)",
+                "avg(amount) OVER (%s ORDER BY v RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+                "count(amount) FILTER (WHERE v > 90) OVER (%s)",
+                "max(word) OVER (%s ORDER BY v, id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+                "lag(amount) OVER (%s ORDER BY v, id)",
+                "lead(word, 3, 'none') OVER (%s ORDER BY v DESC, id)");
+        return Stream.of("", "PARTITION BY k").flatMap(keys -> calls.stream().map(call -> call.formatted(keys)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("windows")
+    void equalsTheReferenceAndNoTaskHoldsThreeTimesItsShare(String window) {
+        InProcess.Run run = engine.check(select("id, " + window + " AS w"), SPREAD);
+
+        assertThat(run.uses(Rel.AssignRange.class)).isTrue();
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+    }
+
+    @Test
+    void severalFunctionsShareOneSpreadWindow() {
+        engine.check(
+                select(
+                                "id, rank() OVER w AS a, dense_rank() OVER w AS b, sum(amount) OVER w AS c, cume_dist() OVER w AS d")
+                        + " WINDOW w AS (PARTITION BY k ORDER BY v)",
+                SPREAD);
+        engine.check(
+                select(
+                                "id, lag(v, 2) OVER w AS a, lead(v) OVER w AS b, ntile(50000) OVER w AS c, dense_rank() OVER w AS d")
+                        + " WINDOW w AS (PARTITION BY k ORDER BY word, id)",
+                SPREAD);
+    }
+
+    @Test
+    void identicalRowsArePartedAmongTasks() {
+        InProcess.Run run = engine.check(select("k, row_number() OVER (PARTITION BY k) AS n"), SPREAD);
+
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+    }
+
+    @Test
+    void aHotKeyThatNoEstimateForesawIsSpread() {
+        String sql = select("id, sum(amount) OVER (PARTITION BY greatest(id, 9600) ORDER BY id) AS total");
+
+        InProcess.Run run = engine.check(sql, Statistics.NONE, SPREAD);
+
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+    }
+
+    @Test
+    void anEmptySampleStillDeliversEveryRow() {
+        String sql = select("id, rank() OVER (ORDER BY v) AS r, lag(v) OVER (PARTITION BY k ORDER BY id) AS l")
+                + " WHERE id % 12000 = 5";
+
+        InProcess.Run run = engine.check(sql, Statistics.NONE, InProcess.OPTIONS.withRowsPerTask(200));
+
+        assertThat(run.uses(Rel.Sample.class)).isTrue();
+        assertThat(run.rowsSentBy(Rel.Sample.class)).isLessThan(4);
+    }
+
+    @Test
+    void noRowsGiveAnEmptyTable() {
+        engine.check(
+                select("id, ntile(3) OVER (ORDER BY id) AS n") + " WHERE id % 2 = 2",
+                Statistics.NONE,
+                InProcess.OPTIONS.withRowsPerTask(100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sum(amount) OVER (PARTITION BY k ORDER BY id ROWS 2 PRECEDING)",
+                "median(amount) OVER (PARTITION BY k)",
+                "count(DISTINCT v) OVER (PARTITION BY k)",
+                "lag(v IGNORE NULLS) OVER (PARTITION BY k ORDER BY id)"
+            })
+    void otherFramesRunOnePartitionToATask(String window) {
+        assertThat(engine.check(select("id, " + window + " AS w"), SPREAD).uses(Rel.AssignRange.class))
+                .isFalse();
+    }
+
+    @Test
+    void aSmallInputUsesOneTask() {
+        InProcess.Run run = engine.check(select("id, rank() OVER (ORDER BY v) AS r"), InProcess.OPTIONS);
+
+        assertThat(run.uses(Rel.AssignRange.class)).isFalse();
+    }
+
+    @Test
+    void aLargeLimitIsSpread() {
+        InProcess.Run run = engine.check(select("id, v") + " ORDER BY v, id LIMIT 15000 OFFSET 100", SPREAD);
+
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
+    }
+
+    private static String select(String columns) {
+        return "CREATE TABLE result AS SELECT " + columns + " FROM read_parquet('t/*.parquet')";
+    }
+}
