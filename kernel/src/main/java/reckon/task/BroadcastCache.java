@@ -4,43 +4,41 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Supplier;
 import reckon.plan.Column;
 import reckon.plan.Rel;
 
 /**
- * The join tables that are the same for every task of a stage, within a limit, dropping the least recently used. Tasks
- * that start together may each build one, since to wait for another would tie a task to that one's fate.
+ * What every task of a stage would build alike from broadcast rows, within a limit, dropping the least recently used.
+ * Tasks that start together may each build their own, since to wait for another would tie a task to that one's fate.
  */
 final class BroadcastCache {
-    record Key(String runId, int stage, Rel rows, List<Rel.JoinKey> keys, List<Column> layout) {}
+    /** The type of what is built, from which rows, for which keys, and with which of their columns. */
+    record Key<T>(Class<T> type, String runId, int stage, Rel rows, List<Column> keys, List<Column> layout) {}
+
+    private record Entry(Object built, long bytes) {}
 
     private final long limitBytes;
-    private final SequencedMap<Key, JoinTable> tables = new LinkedHashMap<>(16, 0.75f, true);
+    private final SequencedMap<Key<?>, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
     BroadcastCache(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
-    Optional<JoinTable> get(Key key, Supplier<Optional<JoinTable>> build) {
-        return find(key).or(() -> build.get().map(table -> keep(key, table)));
+    synchronized <T> Optional<T> find(Key<T> key) {
+        return Optional.ofNullable(entries.get(key)).map(entry -> key.type().cast(entry.built()));
     }
 
-    private synchronized Optional<JoinTable> find(Key key) {
-        return Optional.ofNullable(tables.get(key));
-    }
-
-    private synchronized JoinTable keep(Key key, JoinTable table) {
-        if (table.sizeInBytes() <= limitBytes) {
-            tables.put(key, table);
-            while (tables.values().stream().mapToLong(JoinTable::sizeInBytes).sum() > limitBytes) {
-                tables.pollFirstEntry();
+    /** What is built must never change. */
+    synchronized <T> void keep(Key<T> key, T built, long bytes) {
+        if (bytes <= limitBytes) {
+            entries.put(key, new Entry(built, bytes));
+            while (entries.values().stream().mapToLong(Entry::bytes).sum() > limitBytes) {
+                entries.pollFirstEntry();
             }
         }
-        return table;
     }
 
     synchronized void forget(String runId) {
-        tables.keySet().removeIf(key -> key.runId().equals(runId));
+        entries.keySet().removeIf(key -> key.runId().equals(runId));
     }
 }

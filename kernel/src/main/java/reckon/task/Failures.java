@@ -1,6 +1,7 @@
 package reckon.task;
 
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 
@@ -12,11 +13,8 @@ final class Failures {
         String place = "In " + step + ": ";
         return switch (failure) {
             case ReckonException known -> new ReckonException(known.kind(), place + known.getMessage(), known);
-            case UncheckedIOException io -> {
-                String cause = String.valueOf(io.getCause());
-                boolean full = cause.contains("No space left on device") || cause.contains("Disk quota exceeded");
-                yield new ReckonException(full ? Kind.DISK_FULL : Kind.TRANSIENT, place + cause, io);
-            }
+            case UncheckedIOException io ->
+                explain(ReckonException.of("use a task's file", Objects.requireNonNull(io.getCause())), step);
             case OutOfMemoryError error ->
                 new ReckonException(Kind.MEMORY, place + "the worker ran out of memory: " + error.getMessage(), error);
             case StackOverflowError error ->

@@ -38,6 +38,7 @@ final class HeldRows implements AutoCloseable {
     private final Supplier<Path> folder;
     private final List<Part> parts = new ArrayList<>();
     private @Nullable FileChannel file;
+    private long rows;
     private boolean closed;
 
     HeldRows(MemoryBudget.Share share, Supplier<Path> folder) {
@@ -48,10 +49,20 @@ final class HeldRows implements AutoCloseable {
     void add(Batch batch) {
         boolean fits = share.resize(share.bytes() + Batches.sizeInBytes(batch));
         parts.add(fits ? new Part.InMemory(batch) : write(batch));
+        rows += batch.rows();
     }
 
-    HeldRows addAll(BatchStream rows) {
-        Streams.forEach(rows, this::add);
+    void addOnDisk(Batch batch) {
+        parts.add(write(batch));
+        rows += batch.rows();
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    HeldRows addAll(BatchStream more) {
+        Streams.forEach(more, this::add);
         return this;
     }
 

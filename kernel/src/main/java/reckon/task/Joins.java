@@ -8,11 +8,9 @@ import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.plan.Column;
-import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKey;
-import reckon.plan.Stage;
 
 /**
  * Joins on equal keys, in Java while the right side fits in memory. The left side's other columns then never cross into
@@ -53,9 +51,9 @@ final class Joins {
         List<Column> rightLayout = Layouts.only(join.right().columns(), Layouts.union(wanted, rightKeys));
         BatchStream left = operators.open(join.left(), leftLayout);
         Build build = new Build(join.keys(), rightLayout, operators.open(join.right(), rightLayout));
-        Optional<JoinTable> table = isSameInEveryTask(join.right())
-                ? task.broadcasts().get(cacheKey(join, rightLayout), build)
-                : build.get();
+        Sharing sharing = task.sharing();
+        Optional<JoinTable> table = sharing.findOrBuild(
+                sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout), build, JoinTable::sizeInBytes);
         if (table.isPresent()) {
             return Streams.atEnd(new HashJoin(join, table.get(), left, leftLayout, wanted), build.share::release);
         }
@@ -67,36 +65,6 @@ final class Joins {
                 join.condition(),
                 join.mark());
         return sql.runAlone(narrow, List.of(left, build.allRows()), wanted);
-    }
-
-    private BroadcastCache.Key cacheKey(Rel.Join join, List<Column> layout) {
-        Attempt attempt = task.attempt();
-        return new BroadcastCache.Key(attempt.run().runId(), attempt.stage().id(), join.right(), join.keys(), layout);
-    }
-
-    /** Also false where skipping the operator would be noticed: a numbering counts, and held rows await each reader. */
-    private boolean isSameInEveryTask(Rel rel) {
-        boolean itself = switch (rel) {
-            case Rel.Receive r ->
-                task.attempt().plan().edges().get(r.edge()).routing() instanceof Edge.Routing.Broadcast;
-            case Rel.Read r -> {
-                Stage.Step step = task.steps().named(r.step());
-                yield task.steps().isInlined(step) && isSameInEveryTask(step.body());
-            }
-            case Rel.Filter r -> isSameInEveryTask(r.predicate());
-            case Rel.Project r -> r.assignments().stream().allMatch(each -> isSameInEveryTask(each.value()));
-            case Rel.Join r -> isSameInEveryTask(r.condition());
-            case Rel.Aggregate _, Rel.Dedup _, Rel.Window _, Rel.Union _, Rel.Limit _ -> true;
-            case Rel.Scan _, Rel.Values _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _ -> false;
-            case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
-        };
-        return itself && rel.inputs().stream().allMatch(this::isSameInEveryTask);
-    }
-
-    private static boolean isSameInEveryTask(Expr expr) {
-        return !(expr instanceof Expr.TaskIndex)
-                && !expr.makesChoice()
-                && expr.operands().stream().allMatch(Joins::isSameInEveryTask);
     }
 
     /** Reads the right side into a table, if it fits. */

@@ -21,12 +21,14 @@ public final class Kernel implements AutoCloseable {
     public static final long STACK_BYTES = 32L << 20;
     private static final long CANCELLATION_POLL_MILLIS = 50;
 
+    private final Path scratch;
     private final MemorySplit memory;
     private final BroadcastCache broadcasts;
     private final List<Slot> slots = new ArrayList<>();
     private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("task-cancellation").factory());
+    private volatile boolean needed;
 
     /**
      * @param scratch a folder of its own, for rows that do not fit in memory
@@ -34,6 +36,7 @@ public final class Kernel implements AutoCloseable {
      */
     @SuppressWarnings("FutureReturnValueIgnored") // The watcher runs until it is shut down.
     public Kernel(Path scratch, int slots, MemorySplit memory) {
+        this.scratch = scratch;
         this.memory = memory;
         this.broadcasts = new BroadcastCache(memory.broadcastBytes());
         for (int i = 0; i < slots; i++) {
@@ -54,6 +57,7 @@ public final class Kernel implements AutoCloseable {
      * @param attempt unique within the run, and safe in a file name
      */
     public TaskReport run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
+        needed = true;
         Slot slot = idle.pollFirst();
         if (slot == null) {
             throw new IllegalStateException("More than " + slots.size() + " tasks were started at once");
@@ -71,15 +75,24 @@ public final class Kernel implements AutoCloseable {
         broadcasts.forget(runId);
     }
 
-    /** Runs a small workload through the common paths, so that the first real task does not pay for loading them. */
-    public void warmUp() {}
+    /**
+     * Runs a made-up workload through the common paths, so that the first run pays less for loading and compiling them.
+     * It takes no slot, and stops when a task arrives, so it can be left to a thread of its own.
+     */
+    public synchronized void warmUp() {
+        WarmUp.run(scratch.resolve("warm-up"), memory, () -> needed);
+    }
 
     /** Call it once no task is running. */
     @Override
     public void close() {
+        needed = true;
         watcher.shutdownNow();
-        for (Slot slot = idle.poll(); slot != null; slot = idle.poll()) {
-            slot.closeDatabases();
+        // Waits for the warm-up, which writes to the scratch folder.
+        synchronized (this) {
+            for (Slot slot = idle.poll(); slot != null; slot = idle.poll()) {
+                slot.closeDatabases();
+            }
         }
     }
 }

@@ -31,6 +31,11 @@ final class MemoryBudget implements AutoCloseable {
             return resize(newBytes);
         }
 
+        /** The most that it could have now. */
+        long availableBytes() {
+            return limitBytes - usedBytes + bytes;
+        }
+
         long bytes() {
             return bytes;
         }

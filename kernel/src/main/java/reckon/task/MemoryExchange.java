@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import reckon.plan.Edge;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
@@ -25,7 +26,7 @@ final class MemoryExchange {
         this.plan = plan;
     }
 
-    TaskPorts ports(int task) {
+    TaskPorts ports(int task, BooleanSupplier cancelled) {
         return new TaskPorts() {
             @Override
             public Iterator<byte[]> receive(int edge) {
@@ -46,7 +47,7 @@ final class MemoryExchange {
 
             @Override
             public boolean isCancelled() {
-                return false;
+                return cancelled.getAsBoolean();
             }
         };
     }

@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
-import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
 import reckon.columns.RowFilter;
 import reckon.input.Scanner;
 import reckon.operators.AssignRange;
-import reckon.operators.BlockingOperator;
 import reckon.operators.Dedup;
 import reckon.operators.Numbering;
 import reckon.operators.Sample;
@@ -59,8 +58,8 @@ final class Operators {
             case Rel.Project r -> project(r, wanted);
             case Rel.Union r -> union(r, wanted);
             case Rel.Join r -> joins.open(r, wanted);
-            case Rel.Dedup r -> blocking(r, r.input(), new Dedup(r), wanted);
-            case Rel.Window r -> blocking(r, r.input(), new Window(r), wanted);
+            case Rel.Dedup r -> new Blocking(task, sql, r, r.keys(), () -> new Dedup(r), wanted).run(open(r.input()));
+            case Rel.Window r -> new Blocking(task, sql, r, r.keys(), () -> new Window(r), wanted).run(open(r.input()));
             case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
             case Rel.AssignRange r ->
                 Streams.pick(
@@ -80,7 +79,7 @@ final class Operators {
             return scan(scan, above, wanted);
         }
         if (rel instanceof Rel.Sieve sieve) {
-            filters.addFirst(new Sieve(sieve.keys(), open(sieve.bits())));
+            filters.addFirst(sieve(sieve));
             return filtered(sieve.input(), filters, wanted);
         }
         if (!(rel instanceof Rel.Filter filter) || SqlOperators.runs(rel)) {
@@ -96,6 +95,15 @@ final class Operators {
         return Filters.evaluate(task, rest, filtered(filter.input(), filters, tested), tested, wanted);
     }
 
+    private Sieve sieve(Rel.Sieve rel) {
+        Sharing sharing = task.sharing();
+        return sharing.findOrBuild(
+                        sharing.key(Sieve.class, rel.bits(), rel.keys(), List.of()),
+                        () -> Optional.of(new Sieve(rel.keys(), open(rel.bits()))),
+                        Sieve::sizeInBytes)
+                .orElseThrow();
+    }
+
     private BatchStream scan(Rel.Scan scan, List<RowFilter> filters, List<Column> wanted) {
         List<Column> layout = Layouts.only(scan.columns(), wanted);
         Scanner scanner = Scanner.open(
@@ -106,27 +114,20 @@ final class Operators {
                 filters,
                 (query, types) -> task.slot().database().query(query, types));
         task.add(scanner);
-        return Streams.pick(whileWanted(scanner), layout, wanted);
+        return Streams.pick(task.whileWanted(scanner), layout, wanted);
     }
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
         Iterator<byte[]> pages = attempt.ports().receive(receive.edge());
-        BatchStream batches = whileWanted(() -> pages.hasNext() ? Pages.decode(pages.next()) : null);
+        BatchStream batches = task.whileWanted(() -> pages.hasNext() ? Pages.decode(pages.next()) : null);
         return Batches.coalesce(Streams.pick(batches, receive.columns(), wanted), RECEIVED_BATCH_ROWS);
-    }
-
-    private BatchStream whileWanted(BatchStream source) {
-        return Streams.map(source, batch -> {
-            attempt.checkWanted();
-            return batch;
-        });
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {
         List<Column> origins = corresponding(wanted, read.columns(), read.origins());
         Stage.Step step = task.steps().named(read.step());
         if (!task.steps().isInlined(step)) {
-            return whileWanted(task.steps().read(read.step(), origins));
+            return task.whileWanted(task.steps().read(read.step(), origins));
         }
         List<Column> distinct = Layouts.union(origins, List.of());
         return Streams.pick(task.within(step.name(), open(step.body(), distinct)), distinct, origins);
@@ -148,20 +149,6 @@ final class Operators {
         return Arrays.stream(Batches.positions(wanted, layout))
                 .mapToObj(others::get)
                 .toList();
-    }
-
-    /** Runs in memory while the budget lasts, and otherwise hands all rows to DuckDB, which spills. */
-    private BatchStream blocking(Rel rel, Rel input, BlockingOperator operator, List<Column> wanted) {
-        BatchStream rows = open(input);
-        MemoryBudget.Share share = task.budget().share();
-        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-            operator.add(batch);
-            if (!share.demand(operator.neededBytes())) {
-                BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
-                return sql.runAlone(rel, List.of(all), wanted);
-            }
-        }
-        return Streams.pick(Streams.atEnd(operator.finish(), share::release), rel.columns(), wanted);
     }
 
     private BatchStream number(Rel.Numbering rel) {

@@ -12,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 import reckon.duck.Database;
 import reckon.input.Scanner;
 import reckon.sql.Databases;
-import reckon.warehouse.Staging;
 
 /**
  * What the tasks that run one after another in a slot share: a scratch folder and a DuckDB. A confined database cannot
- * be given other folders, so it is replaced when a task of another run arrives.
+ * be given other folders, so it is replaced when a task with another input or time zone arrives.
  */
 final class Slot {
     /** The planner has placed every predicate, and one that DuckDB moved could meet a row on which it raises. */
@@ -33,7 +32,6 @@ final class Slot {
     private @Nullable Database database;
     private @Nullable Database opaqueDatabase;
 
-    private @Nullable Staging staging;
     private boolean databaseChecked;
 
     Slot(Path scratch, long duckBytes) {
@@ -47,7 +45,6 @@ final class Slot {
 
     synchronized void end() {
         attempt = null;
-        staging = null;
         databaseChecked = false;
         if (database != null) {
             database.closeQueries();
@@ -72,13 +69,6 @@ final class Slot {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    synchronized Staging staging() {
-        if (staging == null) {
-            staging = Staging.open(Objects.requireNonNull(attempt).run(), scratch());
-        }
-        return staging;
     }
 
     /** For SQL written from the plan. A task that needs none never opens it. */
@@ -120,7 +110,7 @@ final class Slot {
     }
 
     private Databases.Settings settings(Attempt current) {
-        List<Path> folders = new ArrayList<>(List.of(staging().folder()));
+        List<Path> folders = new ArrayList<>(List.of(scratch()));
         IntStream.range(0, current.plan().sources().size())
                 .mapToObj(current::rootOf)
                 .distinct()

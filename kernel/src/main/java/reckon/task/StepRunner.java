@@ -116,8 +116,8 @@ final class StepRunner {
                 .filter(candidate -> candidate.name().equals(name))
                 .findFirst()
                 .orElseThrow();
-        try (Staging.File file =
-                task.slot().staging().create(name, task.attempt().name())) {
+        Staging staging = Staging.open(task.attempt().run(), task.slot().scratch());
+        try (Staging.File file = staging.create(name, task.attempt().name())) {
             BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
             files.add(file.finish(TableFiles.write(task, table, all, file.path())));
         }

@@ -2,7 +2,6 @@ package reckon.task;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,6 +16,7 @@ import reckon.duck.Database;
 import reckon.duck.Input;
 import reckon.output.ParquetWriter;
 import reckon.plan.Column;
+import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.sql.Databases;
@@ -36,9 +36,16 @@ public final class TableFiles {
 
     /** Returns the number of rows. */
     static long write(Task task, StagePlan.Table table, BatchStream rows, Path file) {
-        if (!ParquetWriter.supports(table.columns())) {
-            return copy(task.slot().database(), table, rows, file);
+        try {
+            return ParquetWriter.supports(table.columns())
+                    ? writeFlat(task, table, rows, file)
+                    : copyThroughScratch(task.slot(), table, rows, file);
+        } catch (IOException e) {
+            throw ReckonException.of("write " + file, e);
         }
+    }
+
+    private static long writeFlat(Task task, StagePlan.Table table, BatchStream rows, Path file) throws IOException {
         try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
             ParquetWriter writer =
                     new ParquetWriter(table.columns(), out, task.budget().limitBytes() / 8);
@@ -46,8 +53,19 @@ public final class TableFiles {
                 writer.add(batch);
             }
             return writer.finish();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The slot's database outlives runs, so it is not allowed into any run's staging folder. */
+    private static long copyThroughScratch(Slot slot, StagePlan.Table table, BatchStream rows, Path file)
+            throws IOException {
+        Path draft = slot.scratch().resolve("table.parquet");
+        try {
+            long count = copy(slot.database(), table, rows, draft);
+            Files.move(draft, file);
+            return count;
+        } finally {
+            Files.deleteIfExists(draft);
         }
     }
 

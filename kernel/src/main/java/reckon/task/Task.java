@@ -14,7 +14,7 @@ final class Task implements AutoCloseable {
     private final Attempt attempt;
     private final Slot slot;
     private final MemoryBudget budget;
-    private final BroadcastCache broadcasts;
+    private final Sharing sharing;
     private final Steps steps;
     private final List<Scanner> scanners = new ArrayList<>();
     private final List<Numbering> numberings = new ArrayList<>();
@@ -24,8 +24,8 @@ final class Task implements AutoCloseable {
         this.attempt = attempt;
         this.slot = slot;
         this.budget = budget;
-        this.broadcasts = broadcasts;
         this.steps = new Steps(attempt.stage());
+        this.sharing = new Sharing(attempt, steps, broadcasts);
         slot.begin(attempt);
     }
 
@@ -41,8 +41,8 @@ final class Task implements AutoCloseable {
         return budget;
     }
 
-    BroadcastCache broadcasts() {
-        return broadcasts;
+    Sharing sharing() {
+        return sharing;
     }
 
     Steps steps() {
@@ -59,6 +59,13 @@ final class Task implements AutoCloseable {
 
     void add(Numbering numbering) {
         numberings.add(numbering);
+    }
+
+    BatchStream whileWanted(BatchStream source) {
+        return Streams.map(source, batch -> {
+            attempt.checkWanted();
+            return batch;
+        });
     }
 
     /** The rows of a step, which stop when the attempt is cancelled, and whose failure is put down to that step. */

@@ -179,6 +179,14 @@ class KernelTest {
         assertFails(Kind.MEMORY, "In list: Out of Memory", () -> runAlone(list, () -> false, () -> {}));
     }
 
+    @Test
+    void theWarmUpRunsToItsEndAndLeavesNothing() {
+        try (Kernel kernel = new Kernel(folder, 1, MemorySplit.of(300 << 20, 1))) {
+            kernel.warmUp();
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+
     private static Rel join(Rel left, Rel right) {
         Rel.JoinKey key =
                 new Rel.JoinKey(left.columns().getFirst(), right.columns().getFirst(), false);

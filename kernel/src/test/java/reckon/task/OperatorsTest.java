@@ -26,9 +26,10 @@ import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 
-/** Each tree runs with ample memory and with none, and must give the rows that DuckDB alone gives. */
+/** Each tree runs with ample memory, with little and with none, and must give the rows that DuckDB alone gives. */
 class OperatorsTest {
     private static final MemorySplit AMPLE = new MemorySplit(0, 0, 64 << 20, 64 << 20, 128 << 20);
+    private static final MemorySplit LITTLE = new MemorySplit(0, 0, 1, 500_000, 128 << 20);
     private static final MemorySplit NONE = new MemorySplit(0, 0, 1, 1, 128 << 20);
 
     private final Plans plans = new Plans();
@@ -49,6 +50,16 @@ class OperatorsTest {
                     .toList();
             check(new Rel.Join(kind, left, right, keys, Expr.Literal.TRUE, mark));
         }
+    }
+
+    @Test
+    void keysWithFewValuesMissAtTheirEdges() {
+        String numbers = "[-9223372036854775808, -2, -1, 0, 1, 2, NULL, 9223372036854775807][i % 8 + 1]";
+        Rel left = plans.generate(400, numbers + ", ['a', '', 'c', 'other', NULL][i % 5 + 1]", BIGINT, VARCHAR);
+        Rel right = plans.generate(8, "i % 3 - 1, ['a', ''][i % 2 + 1], i", BIGINT, VARCHAR, BIGINT);
+        List<JoinKey> keys =
+                List.of(new JoinKey(at(left, 0), at(right, 0), true), new JoinKey(at(left, 1), at(right, 1), true));
+        check(new Rel.Join(JoinKind.LEFT, left, right, keys, Expr.Literal.TRUE, null));
     }
 
     @Test
@@ -74,7 +85,8 @@ class OperatorsTest {
 
     @Test
     void dedupsAndWindows() {
-        Rel rows = keyed(9000, 700);
+        Rel rows = plans.generate(
+                60_000, "if(i % 3 = 0, NULL, i // 4), nullif(repeat('key', i % 5), ''), i", BIGINT, VARCHAR, BIGINT);
         List<Column> keys = List.of(at(rows, 0));
         List<SortKey> order = List.of(new SortKey(at(rows, 1), true, true));
         List<Column> ties = List.of(at(rows, 2));
@@ -160,6 +172,7 @@ class OperatorsTest {
         Plans single = new Plans();
         StagePlan plan = single.stage(1, single.write("result", rel));
         List<String> rows = run(plan, AMPLE);
+        assertThat(run(plan, LITTLE)).isEqualTo(rows);
         assertThat(run(plan, NONE)).isEqualTo(rows);
         return rows;
     }

@@ -1,0 +1,83 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Canonical;
+import reckon.columns.Hashes;
+import reckon.operators.BlockingOperator;
+import reckon.plan.Column;
+import reckon.plan.Rel;
+
+/**
+ * Runs an operator that needs all rows of a key at once. When they do not all fit, they are split by key into parts on
+ * disk, which run one after another. What cannot be split, such as one large key, goes to DuckDB, which spills but is
+ * several times slower.
+ */
+record Blocking(
+        Task task,
+        SqlOperators sql,
+        Rel rel,
+        List<Column> keys,
+        Supplier<BlockingOperator> operators,
+        List<Column> wanted) {
+    private static final int PARTS = 16;
+    private static final int SPLITS = 2;
+    /** So that each part's pieces are worth a write. */
+    private static final int SPLIT_BATCH_ROWS = 1 << 14;
+
+    BatchStream run(BatchStream rows) {
+        return run(rows, keys.isEmpty() ? 0 : SPLITS);
+    }
+
+    private BatchStream run(BatchStream rows, int splitsLeft) {
+        BlockingOperator operator = operators.get();
+        MemoryBudget.Share share = task.budget().share();
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            operator.add(batch);
+            if (!share.demand(operator.neededBytes())) {
+                BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
+                // When the operators around this one have taken the memory, no part would be small enough.
+                boolean hasRoom = share.availableBytes() > task.budget().limitBytes() / PARTS;
+                return splitsLeft > 0 && hasRoom
+                        ? runInParts(all, splitsLeft)
+                        : sql.runAlone(rel, List.of(all), wanted);
+            }
+        }
+        return Streams.pick(Streams.atEnd(operator.finish(), share::release), rel.columns(), wanted);
+    }
+
+    private BatchStream runInParts(BatchStream rows, int splitsLeft) {
+        Canonical canonical = new Canonical(keys, rel.inputs().getFirst().columns());
+        List<HeldRows> parts = new ArrayList<>();
+        for (int part = 0; part < PARTS; part++) {
+            parts.add(task.hold());
+        }
+        Streams.forEach(
+                Batches.coalesce(rows, SPLIT_BATCH_ROWS),
+                batch -> scatter(batch, Hashes.ofRows(canonical.of(batch)), splitsLeft, parts));
+        long allRows = parts.stream().mapToLong(HeldRows::rows).sum();
+        return Streams.concatenate(parts.stream()
+                .<Supplier<BatchStream>>map(part ->
+                        () -> run(task.whileWanted(part.take()), part.rows() > allRows / 2 ? 0 : splitsLeft - 1))
+                .toList());
+    }
+
+    /** The exchange and every earlier split have used the same hashes, so each split mixes them anew. */
+    private static void scatter(Batch batch, long[] hashes, int salt, List<HeldRows> parts) {
+        int[][] positions = new int[PARTS][hashes.length];
+        int[] counts = new int[PARTS];
+        for (int row = 0; row < hashes.length; row++) {
+            int part = Hashes.partition(Hashes.mix(hashes[row] + salt), PARTS);
+            positions[part][counts[part]++] = row;
+        }
+        for (int part = 0; part < PARTS; part++) {
+            if (counts[part] > 0) {
+                parts.get(part).addOnDisk(Batches.keep(batch, positions[part], counts[part]));
+            }
+        }
+    }
+}

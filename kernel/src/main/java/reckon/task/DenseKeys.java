@@ -1,0 +1,156 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import reckon.columns.Batch;
+import reckon.columns.KeyTable;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.columns.WordTable;
+
+/**
+ * Finds canonical keys without hashing or comparing them, where each column has few possible values: a short range of
+ * numbers, or a few strings. Each value has a code, and a key's codes are the digits of its place in an array. Code 0
+ * is any value that the table lacks, NULL included. It does not change once built.
+ */
+final class DenseKeys {
+    private static final long PLACES_PER_ROW = 4;
+    private static final long FREE_PLACES = 1 << 16;
+    private static final int MOST_WORDS = 1024;
+
+    private sealed interface Digit {
+        /** One more than the highest code. */
+        int base();
+
+        record Range(long lowest, int base) implements Digit {}
+
+        record Words(KeyTable words, int base) implements Digit {}
+    }
+
+    private final List<Digit> digits;
+    private final int[] firstRows;
+
+    private DenseKeys(Batch keys, List<Digit> digits, int places) {
+        this.digits = digits;
+        this.firstRows = new int[places];
+        Arrays.fill(firstRows, KeyTable.NONE);
+        int[] own = placesOf(keys);
+        for (int row = own.length - 1; row >= 0; row--) {
+            firstRows[own[row]] = row;
+        }
+    }
+
+    static Optional<DenseKeys> of(Batch keys) {
+        long mostPlaces = Math.min(1 << 30, FREE_PLACES + PLACES_PER_ROW * keys.rows());
+        List<Digit> digits = new ArrayList<>();
+        long places = 1;
+        for (Vector column : keys.vectors()) {
+            Optional<Digit> digit = keys.rows() == 0 || column.nulls() != null
+                    ? Optional.empty()
+                    : digitOf(column, keys.rows(), mostPlaces);
+            if (digit.isEmpty() || places * digit.get().base() > mostPlaces) {
+                return Optional.empty();
+            }
+            places *= digit.get().base();
+            digits.add(digit.get());
+        }
+        return Optional.of(new DenseKeys(keys, digits, (int) places));
+    }
+
+    private static Optional<Digit> digitOf(Vector column, int rows, long mostPlaces) {
+        return switch (column) {
+            case Vector.Longs longs -> rangeOf(longs.values(), rows, mostPlaces);
+            case Vector.Bytes _, Vector.Dictionary _ -> wordsOf(Vectors.plain(column, rows), rows);
+            case Vector.Wides _, Vector.Lists _, Vector.Structs _ -> Optional.empty();
+        };
+    }
+
+    private static Optional<Digit> rangeOf(long[] values, int rows, long mostPlaces) {
+        long lowest = values[0];
+        long highest = values[0];
+        for (int row = 1; row < rows; row++) {
+            lowest = Math.min(lowest, values[row]);
+            highest = Math.max(highest, values[row]);
+        }
+        return Long.compareUnsigned(highest - lowest, mostPlaces) < 0
+                ? Optional.of(new Digit.Range(lowest, (int) (highest - lowest) + 2))
+                : Optional.empty();
+    }
+
+    private static Optional<Digit> wordsOf(Vector.Bytes strings, int rows) {
+        WordTable table = new WordTable();
+        for (int row = 0; row < rows; row++) {
+            if (table.codeOf(strings, row) >= MOST_WORDS) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(new Digit.Words(new KeyTable(column(table.words(), table.size())), table.size() + 1));
+    }
+
+    /** As {@link KeyTable#find}. */
+    int[] find(Batch keys) {
+        int[] found = placesOf(keys);
+        for (int row = 0; row < found.length; row++) {
+            found[row] = firstRows[found[row]];
+        }
+        return found;
+    }
+
+    long sizeInBytes() {
+        return (long) Integer.BYTES * firstRows.length;
+    }
+
+    private int[] placesOf(Batch keys) {
+        int[] places = new int[keys.rows()];
+        for (int i = 0; i < digits.size(); i++) {
+            Vector column = keys.vector(i);
+            int[] codes = switch (digits.get(i)) {
+                case Digit.Range range -> codesOf(range, ((Vector.Longs) column).values(), places.length);
+                case Digit.Words words -> codesOf(words.words(), column, places.length);
+            };
+            append(places, codes, column, digits.get(i).base());
+        }
+        return places;
+    }
+
+    private static void append(int[] places, int[] codes, Vector column, int base) {
+        boolean[] nulls = column.nulls();
+        for (int row = 0; row < places.length; row++) {
+            places[row] = places[row] * base + (nulls != null && nulls[row] ? 0 : codes[row]);
+        }
+    }
+
+    private static int[] codesOf(Digit.Range range, long[] values, int rows) {
+        int[] codes = new int[rows];
+        long lowest = range.lowest();
+        long count = range.base() - 1L;
+        for (int row = 0; row < rows; row++) {
+            long distance = values[row] - lowest;
+            codes[row] = Long.compareUnsigned(distance, count) < 0 ? (int) distance + 1 : 0;
+        }
+        return codes;
+    }
+
+    private static int[] codesOf(KeyTable words, Vector strings, int rows) {
+        int[] codes;
+        if (strings instanceof Vector.Dictionary dictionary && dictionary.size() <= rows) {
+            int[] ofWords = codesOf(words, dictionary.words(), dictionary.size());
+            codes = new int[rows];
+            for (int row = 0; row < rows; row++) {
+                codes[row] = ofWords[dictionary.codes()[row]];
+            }
+        } else {
+            codes = words.find(column(strings, rows));
+            for (int row = 0; row < rows; row++) {
+                codes[row] -= KeyTable.NONE;
+            }
+        }
+        return codes;
+    }
+
+    private static Batch column(Vector vector, int rows) {
+        return new Batch(rows, List.of(vector));
+    }
+}

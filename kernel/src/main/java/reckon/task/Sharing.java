@@ -1,0 +1,55 @@
+package reckon.task;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import reckon.plan.Column;
+import reckon.plan.Edge;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+import reckon.plan.Stage;
+
+/** Lets a task use what another task of its stage built from the same rows. */
+record Sharing(Attempt attempt, Steps steps, BroadcastCache cache) {
+    <T> BroadcastCache.Key<T> key(Class<T> type, Rel rows, List<Column> keys, List<Column> layout) {
+        return new BroadcastCache.Key<>(
+                type, attempt.run().runId(), attempt.stage().id(), rows, keys, layout);
+    }
+
+    /** @param build gives nothing if the rows do not fit */
+    <T> Optional<T> findOrBuild(BroadcastCache.Key<T> key, Supplier<Optional<T>> build, ToLongFunction<T> bytes) {
+        if (!isSameInEveryTask(key.rows())) {
+            return build.get();
+        }
+        return cache.find(key).or(() -> {
+            Optional<T> built = build.get();
+            built.ifPresent(value -> cache.keep(key, value, bytes.applyAsLong(value)));
+            return built;
+        });
+    }
+
+    /** Also false where skipping the operator would be noticed: a numbering counts, and held rows await each reader. */
+    private boolean isSameInEveryTask(Rel rel) {
+        boolean itself = switch (rel) {
+            case Rel.Receive r -> attempt.plan().edges().get(r.edge()).routing() instanceof Edge.Routing.Broadcast;
+            case Rel.Read r -> {
+                Stage.Step step = steps.named(r.step());
+                yield steps.isInlined(step) && isSameInEveryTask(step.body());
+            }
+            case Rel.Filter r -> isSameInEveryTask(r.predicate());
+            case Rel.Project r -> r.assignments().stream().allMatch(each -> isSameInEveryTask(each.value()));
+            case Rel.Join r -> isSameInEveryTask(r.condition());
+            case Rel.Aggregate _, Rel.Dedup _, Rel.Window _, Rel.Union _, Rel.Limit _ -> true;
+            case Rel.Scan _, Rel.Values _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _ -> false;
+            case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
+        };
+        return itself && rel.inputs().stream().allMatch(this::isSameInEveryTask);
+    }
+
+    private static boolean isSameInEveryTask(Expr expr) {
+        return !(expr instanceof Expr.TaskIndex)
+                && !expr.makesChoice()
+                && expr.operands().stream().allMatch(Sharing::isSameInEveryTask);
+    }
+}
