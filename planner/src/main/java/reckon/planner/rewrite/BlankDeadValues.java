@@ -8,29 +8,29 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 
 /**
- * Replaces by NULL a value that nothing reads and that could raise or make a choice. DuckDB never evaluates it, so it
+ * Replaces by NULL a value that nothing reads and that could raise, make a choice or need a window. DuckDB never evaluates it, so it
  * must not fail a run that prunes no columns.
  */
 final class BlankDeadValues {
     private BlankDeadValues() {}
 
     static Pipeline apply(Pipeline pipeline, Context context) {
-        return Liveness.walk(
-                pipeline,
-                context,
-                (rel, live) -> rel instanceof Rel.Project project
-                        ? new Rel.Project(
-                                project.input(),
-                                project.assignments().stream()
-                                        .map(assignment -> blanked(assignment, live))
-                                        .toList())
-                        : rel);
+        return Liveness.walk(pipeline, context, BlankDeadValues::blanked);
     }
 
-    private static Assignment blanked(Assignment assignment, Set<Column> live) {
-        Column column = assignment.column();
-        return live.contains(column) || !Raising.canRaise(assignment.value())
-                ? assignment
-                : new Assignment(column, new Expr.Literal(column.type(), null));
+    private static Rel blanked(Rel rel, Set<Column> live) {
+        if (rel instanceof Rel.Window window && window.calls().stream().noneMatch(call -> live.contains(call.result()))) {
+            return Rels.extend(window.input(), window.calls().stream().map(call -> blank(call.result())).toList());
+        }
+        if (rel instanceof Rel.Project project) {
+            return new Rel.Project(project.input(), project.assignments().stream()
+                    .map(each -> live.contains(each.column()) || !Raising.canRaise(each.value()) ? each : blank(each.column()))
+                    .toList());
+        }
+        return rel;
+    }
+
+    private static Assignment blank(Column column) {
+        return new Assignment(column, new Expr.Literal(column.type(), null));
     }
 }

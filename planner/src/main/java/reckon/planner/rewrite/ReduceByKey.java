@@ -30,8 +30,6 @@ import reckon.planner.estimate.Estimator;
  * </pre>
  */
 final class ReduceByKey {
-    /** A sample is too small to show duplicates, but nobody dedups a table without any. */
-    private static final double MIN_RIVALS_PER_KEY = 0.05;
 
     private record Choice(String name, double seconds, Supplier<Rel> input) {}
 
@@ -83,8 +81,7 @@ final class ReduceByKey {
         Rel passing = new Rel.Filter(input, test);
         double passingRows = estimator.rows(passing);
         double passingKeys = estimator.distinct(passing, keys);
-        double rivalsPerKey = Math.max(MIN_RIVALS_PER_KEY, rows / estimator.distinct(input, keys) - 1);
-        double rivals = Math.min(rows - passingRows, passingKeys * rivalsPerKey);
+        double rivals = Math.min(rows - passingRows, passingKeys * estimator.rivalsPerKey(input, keys));
         double keyBytes = estimator.rowBytes(input, keys);
         double common = prices.rescan(input, Rels.concat(keys, test.reads()))
                 + prices.exchange(passingRows + rivals, estimator.rowBytes(input));
