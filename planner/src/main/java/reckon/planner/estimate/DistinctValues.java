@@ -9,6 +9,8 @@ final class DistinctValues {
 
     private static final double MOSTLY_NEW = 0.9;
 
+    private static final double TELLING_REPEATS = 10;
+
     private DistinctValues() {}
 
     /** @param rows all rows of the kind that was sampled */
@@ -36,6 +38,12 @@ final class DistinctValues {
     /** The count if every key that was seen once stands for keys that never repeat. */
     static double ceiling(KeySample sample, double rows) {
         double scaled = sample.distinct() + sample.seenOnce() * Math.max(0, rows / sample.rows() - 1);
+        // Keys drawn from so small a span would have repeated. So the file is sorted, and the sample saw only part of
+        // it.
+        double expectedRepeats = (double) sample.sightings() * sample.sightings() / (2 * sample.span());
+        if (sample.sightings() == sample.distinct() && expectedRepeats > TELLING_REPEATS) {
+            return scaled;
+        }
         // The extremes of few sightings fall short of the true ones.
         double span = sample.span() * (1 + 2.0 / Math.max(1, sample.sightings() - 1));
         return Math.max((double) sample.distinct(), Math.min(scaled, span));

@@ -31,9 +31,9 @@ public final class Estimator {
     public static final double SIEVE_BYTES_PER_KEY = 1.25;
 
     /** A union that is so nearly one branch keeps what the sample knows of that branch. */
-private static final double DOMINANT_SHARE = 0.9;
+    private static final double DOMINANT_SHARE = 0.9;
 
-private static final double UNKNOWN_ROWS = 1000;
+    private static final double UNKNOWN_ROWS = 1000;
     private static final double ELEMENTS_PER_LIST = 4;
 
     private final List<Source> sources;
@@ -94,9 +94,11 @@ private static final double UNKNOWN_ROWS = 1000;
     }
 
     /** How many more rows a key has besides its first, in a table that is expected to have duplicates. */
-public double rivalsPerKey(Rel rel, List<Column> keys) { return joins.rivalsPerKey(estimate(rel), keys); }
+    public double rivalsPerKey(Rel rel, List<Column> keys) {
+        return joins.rivalsPerKey(estimate(rel), keys);
+    }
 
-private Estimate estimate(Rel rel) {
+    private Estimate estimate(Rel rel) {
         Estimate estimate = known.get(rel);
         if (estimate == null) {
             estimate = derive(rel).withUniqueKeys(uniqueKeys.of(rel));
@@ -230,11 +232,12 @@ private Estimate estimate(Rel rel) {
 
     private Estimate union(Rel.Union union) {
         double rows = union.branches().stream().mapToDouble(this::rows).sum();
-for (Rel branch : union.branches()) {
-  if (rows(branch) >= DOMINANT_SHARE * rows) {
-    return project(estimate(branch), Assignment.pairs(union.columns(), branch.columns())).resized(rows);
-  }
-}
+        for (Rel branch : union.branches()) {
+            if (rows(branch) >= DOMINANT_SHARE * rows) {
+                return project(estimate(branch), Assignment.pairs(union.columns(), branch.columns()))
+                        .resized(rows);
+            }
+        }
         Map<Column, Values> columns = new LinkedHashMap<>();
         for (int i = 0; i < union.columns().size(); i++) {
             int position = i;

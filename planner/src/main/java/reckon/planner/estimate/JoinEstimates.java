@@ -1,15 +1,15 @@
 package reckon.planner.estimate;
 
-import reckon.planner.estimate.Estimate.Rows;
-import reckon.planner.estimate.Estimate.Origin;
-import reckon.plan.Expr;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Rel;
+import reckon.planner.estimate.Estimate.Origin;
+import reckon.planner.estimate.Estimate.Rows;
 import reckon.planner.estimate.Estimate.Values;
 
 /** The size of a join, assuming that keys are equally frequent. */
@@ -21,9 +21,9 @@ final class JoinEstimates {
     private static final double MAX_SELECTIVE_SHARE = 0.5;
 
     /** A sample is too small to show duplicates, but nobody looks for them in a table without any. */
-private static final double MIN_RIVALS_PER_KEY = 0.05;
+    private static final double MIN_RIVALS_PER_KEY = 0.05;
 
-private final KeyCounts keyCounts;
+    private final KeyCounts keyCounts;
     private final Selectivity selectivity;
 
     JoinEstimates(KeyCounts keyCounts, Selectivity selectivity) {
@@ -55,7 +55,11 @@ private final KeyCounts keyCounts;
                                 - withMatch
                                 + right.rows()
                                 - Math.min(rightMatched.rows(), inner.rows()));
-            case SEMI -> leftMatched.resized(withMatch * (areRivals(left, leftKeys, right, rightKeys) ? Math.min(1, rivalsPerKey(left, leftKeys)) : 1));
+            case SEMI ->
+                leftMatched.resized(withMatch
+                        * (areRivals(left, leftKeys, right, rightKeys)
+                                ? Math.min(1, rivalsPerKey(left, leftKeys))
+                                : 1));
             case ANTI -> left.resized(Math.max(left.rows() - withMatch, left.rows() * MIN_UNMATCHED_SHARE));
             case MARK -> left.with(Objects.requireNonNull(join.mark()), Values.atMost(1, 3));
         };
@@ -67,34 +71,51 @@ private final KeyCounts keyCounts;
         double otherDistinct = keyCounts.distinct(other, otherKeys);
         double domain = domain(input, keys, other, otherKeys);
         Estimate matched = matched(input, keys, otherDistinct / domain, distinct);
-if (!readSameFields(input, keys, other, otherKeys)) { return matched; }
-// Most of the rows that get through are those that the sieve was made from, so they pass its filters too.
-Rows mine = sourceOf(input, keys);
-Expr passed = sourceOf(other, otherKeys).passed();
-return matched.mapSources(rows -> rows.reading() == mine.reading() ? new Rows(rows.reading(), rows.source(), passed, rows.count(), rows.grouped()) : rows);
-}
+        if (!readSameFields(input, keys, other, otherKeys)) {
+            return matched;
+        }
+        // Most of the rows that get through are those that the sieve was made from, so they pass its filters too.
+        Rows mine = sourceOf(input, keys);
+        Expr passed = sourceOf(other, otherKeys).passed();
+        return matched.mapSources(rows -> rows.reading() == mine.reading()
+                ? new Rows(rows.reading(), rows.source(), passed, rows.count(), rows.grouped())
+                : rows);
+    }
 
-/** How many more rows a key has besides its first. */
-double rivalsPerKey(Estimate rows, List<Column> keys) {
-  return Math.max(MIN_RIVALS_PER_KEY, rows.rows() / keyCounts.distinct(rows, keys) - 1);
-}
+    /** How many more rows a key has besides its first. */
+    double rivalsPerKey(Estimate rows, List<Column> keys) {
+        return Math.max(MIN_RIVALS_PER_KEY, rows.rows() / keyCounts.distinct(rows, keys) - 1);
+    }
 
-/** Whether the left rows are just those of the source that fail the right side's filter, so no row meets itself. */
-private static boolean areRivals(Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
-  return readSameFields(left, leftKeys, right, rightKeys) && sourceOf(left, leftKeys).passed().conjuncts().stream().anyMatch(term -> term instanceof Expr.Compare compare && compare.comparison() == Expr.Comparison.DISTINCT && compare.right().equals(Expr.Literal.TRUE) && sourceOf(right, rightKeys).passed().conjuncts().containsAll(compare.left().conjuncts()));
-}
+    /** Whether the left rows are just those of the source that fail the right side's filter, so no row meets itself. */
+    private static boolean areRivals(Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
+        return readSameFields(left, leftKeys, right, rightKeys)
+                && sourceOf(left, leftKeys).passed().conjuncts().stream()
+                        .anyMatch(term -> term instanceof Expr.Compare compare
+                                && compare.comparison() == Expr.Comparison.DISTINCT
+                                && compare.right().equals(Expr.Literal.TRUE)
+                                && sourceOf(right, rightKeys)
+                                        .passed()
+                                        .conjuncts()
+                                        .containsAll(compare.left().conjuncts()));
+    }
 
-private static boolean readSameFields(Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
-  return !leftKeys.isEmpty() && IntStream.range(0, leftKeys.size()).allMatch(i -> {
-    Origin first = left.of(leftKeys.get(i)).origin();
-    Origin second = right.of(rightKeys.get(i)).origin();
-    return first != null && second != null && first.rows().source() == second.rows().source() && first.value().equals(second.value());
-  });
-}
+    private static boolean readSameFields(
+            Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
+        return !leftKeys.isEmpty()
+                && IntStream.range(0, leftKeys.size()).allMatch(i -> {
+                    Origin first = left.of(leftKeys.get(i)).origin();
+                    Origin second = right.of(rightKeys.get(i)).origin();
+                    return first != null
+                            && second != null
+                            && first.rows().source() == second.rows().source()
+                            && first.value().equals(second.value());
+                });
+    }
 
-private static Rows sourceOf(Estimate side, List<Column> keys) {
-  return Objects.requireNonNull(side.of(keys.getFirst()).origin()).rows();
-}
+    private static Rows sourceOf(Estimate side, List<Column> keys) {
+        return Objects.requireNonNull(side.of(keys.getFirst()).origin()).rows();
+    }
 
     /**
      * The keys that the sides draw on. Sides that were filtered by other columns hold unrelated parts of all keys. A side
@@ -103,7 +124,9 @@ private static Rows sourceOf(Estimate side, List<Column> keys) {
      */
     private double domain(Estimate left, List<Column> leftKeys, Estimate right, List<Column> rightKeys) {
         double present = Math.max(keyCounts.distinct(left, leftKeys), keyCounts.distinct(right, rightKeys));
-        if (wasMatched(left, leftKeys) || wasMatched(right, rightKeys) || readSameFields(left, leftKeys, right, rightKeys)) {
+        if (wasMatched(left, leftKeys)
+                || wasMatched(right, rightKeys)
+                || readSameFields(left, leftKeys, right, rightKeys)) {
             return present;
         }
         return Math.max(

@@ -19,13 +19,20 @@ final class BlankDeadValues {
     }
 
     private static Rel blanked(Rel rel, Set<Column> live) {
-        if (rel instanceof Rel.Window window && window.calls().stream().noneMatch(call -> live.contains(call.result()))) {
-            return Rels.extend(window.input(), window.calls().stream().map(call -> blank(call.result())).toList());
+        if (rel instanceof Rel.Window window
+                && window.calls().stream().noneMatch(call -> live.contains(call.result()))) {
+            return Rels.extend(
+                    window.input(),
+                    window.calls().stream().map(call -> blank(call.result())).toList());
         }
         if (rel instanceof Rel.Project project) {
-            return new Rel.Project(project.input(), project.assignments().stream()
-                    .map(each -> live.contains(each.column()) || !Raising.canRaise(each.value()) ? each : blank(each.column()))
-                    .toList());
+            return new Rel.Project(
+                    project.input(),
+                    project.assignments().stream()
+                            .map(each -> live.contains(each.column()) || !Raising.canRaise(each.value())
+                                    ? each
+                                    : blank(each.column()))
+                            .toList());
         }
         return rel;
     }

@@ -20,6 +20,8 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     /** The share of a worker's memory that a sieve may take. */
     private static final double SIEVE_MEMORY_SHARE = 0.15;
 
+    private static final double HELD_MEMORY_SHARE = 0.25;
+
     /** Scanning once more what the operator needs for the given columns. */
     double rescan(Rel rel, Collection<Column> columns) {
         if (rel instanceof Rel.Scan scan) {
@@ -30,6 +32,14 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
         }
         Set<Column> needed = Liveness.needs(rel, new HashSet<>(columns));
         return rel.inputs().stream().mapToDouble(input -> rescan(input, needed)).sum();
+    }
+
+    /** Keeping all rows for a later stage. In memory that is no dearer than a scan's own decoding. */
+    double hold(Rel rel) {
+        double bytesPerSlot = estimator.bytes(rel) / cluster.slots();
+        return bytesPerSlot <= HELD_MEMORY_SHARE * (double) cluster.memoryBytesPerSlot()
+                ? 0
+                : bytesPerSlot / Costs.DISK_BYTES_PER_SECOND;
     }
 
     /** Sending rows by key and finding each one's key on arrival. */

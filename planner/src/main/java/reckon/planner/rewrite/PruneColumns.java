@@ -55,12 +55,12 @@ record PruneColumns(List<Source> sources, Context context) implements Liveness.V
             case Rel.Project project -> project(project.input(), pick(project.assignments(), project, live));
             case Rel.Aggregate aggregate -> aggregate(aggregate, live);
             case Rel.Window window -> window(window, live);
+            case Rel.Unnest unnest -> unnest(unnest, live);
             case Rel.Union union -> union(union, live);
             case Rel.Filter _,
                     Rel.Join _,
                     Rel.Dedup _,
                     Rel.Limit _,
-                    Rel.Unnest _,
                     Rel.Numbering _,
                     Rel.Opaque _,
                     Rel.SieveBits _,
@@ -127,6 +127,16 @@ record PruneColumns(List<Source> sources, Context context) implements Liveness.V
         return calls.isEmpty()
                 ? enter(window.input(), live)
                 : new Rel.Window(window.input(), window.keys(), window.orderBy(), window.ties(), calls);
+    }
+
+    /** Every list counts towards the number of rows, except the positions of the only other one. */
+    private static Rel unnest(Rel.Unnest unnest, Set<Column> live) {
+        Assignment first = unnest.lists().getFirst();
+        Assignment last = unnest.lists().getLast();
+        Expr positions = Expr.call(
+                "generate_series", last.value().type(), Expr.bigint(1), Expr.call("len", Type.BIGINT, first.value()));
+        boolean unread = unnest.lists().size() == 2 && last.value().equals(positions) && !live.contains(last.column());
+        return unread ? new Rel.Unnest(unnest.input(), List.of(first)) : unnest;
     }
 
     private Rel union(Rel.Union union, Set<Column> live) {

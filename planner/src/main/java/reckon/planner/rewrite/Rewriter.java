@@ -53,6 +53,9 @@ public final class Rewriter {
         for (int sweep = 0; sweep < FILTER_SWEEPS; sweep++) {
             run(MoveFilters::apply);
             run(Rule.INLINE_VIEWS, InlineViews::apply);
+            if (sweep == 0) {
+                run(Rule.INLINE_VIEWS, RescanViews::apply);
+            }
             run(Rule.SIMPLIFY_JOINS, SimplifyJoins::apply);
             run(DedupFromRowNumber::apply);
             run(Rule.SIMPLIFY, Simplify::apply);

@@ -3,6 +3,7 @@ package reckon.planner.rewrite;
 import static reckon.plan.Expr.Literal.FALSE;
 import static reckon.plan.Expr.Literal.TRUE;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -119,19 +120,35 @@ final class Simplifier {
                 && (comparison == Comparison.EQUAL || comparison == Comparison.NOT_EQUAL)) {
             return truth(compare.left().equals(right) == (comparison == Comparison.EQUAL));
         }
-        // A date plus an interval is a timestamp. Without the cast, which can raise, the test can reach the scan.
-        if (compare.left() instanceof Expr.Cast(Expr date, Type to, boolean tryCast)
-                && !tryCast
-                && date.type().kind() == Type.Kind.DATE
-                && to.kind() == Type.Kind.TIMESTAMP
-                && text != null
-                && text.endsWith(MIDNIGHT)) {
-            return new Expr.Compare(
-                    comparison,
-                    date,
-                    new Expr.Literal(date.type(), text.substring(0, text.length() - MIDNIGHT.length())));
+        // Without the cast, the test can run inside the scan.
+        if (text != null && compare.left() instanceof Expr.Cast cast && !cast.tryCast()) {
+            return inSourceType(text, cast)
+                    .<Expr>map(narrow -> new Expr.Compare(
+                            comparison,
+                            cast.input(),
+                            new Expr.Literal(cast.input().type(), narrow)))
+                    .orElse(compare);
         }
         return compare;
+    }
+
+    /** The one value that the cast turns into the given one, for casts that keep the order and merge no values. */
+    private static Optional<String> inSourceType(String text, Expr.Cast cast) {
+        Type from = cast.input().type();
+        if (from.kind() == Type.Kind.DATE && cast.to().kind() == Type.Kind.TIMESTAMP && text.endsWith(MIDNIGHT)) {
+            return Optional.of(text.substring(0, text.length() - MIDNIGHT.length()));
+        }
+        if (from.kind() != Type.Kind.DECIMAL
+                || cast.to().kind() != Type.Kind.DECIMAL
+                || cast.to().scale() < from.scale()
+                || !text.matches("-?[0-9]*[.]?[0-9]+")) {
+            return Optional.empty();
+        }
+        return Optional.of(new BigDecimal(text).stripTrailingZeros())
+                .filter(value -> value.scale() <= from.scale())
+                .map(value -> value.setScale(from.scale()))
+                .filter(value -> value.precision() <= from.width())
+                .map(BigDecimal::toPlainString);
     }
 
     private static Comparison mirrored(Comparison comparison) {

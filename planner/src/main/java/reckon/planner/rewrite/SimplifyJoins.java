@@ -92,8 +92,8 @@ record SimplifyJoins(Context.Site site) {
             return new Rel.Filter(input, predicate);
         }
         Column mark = Objects.requireNonNull(join.mark());
-        boolean neverNull = join.condition().equals(Expr.Literal.TRUE)
-                && join.keys().stream().allMatch(Rel.JoinKey::nullsEqual);
+        boolean neverNull =
+                isNeverNull(join.condition()) && join.keys().stream().allMatch(Rel.JoinKey::nullsEqual);
         List<Expr> rest = new ArrayList<>(predicate.conjuncts());
         boolean matches = rest.remove(mark.ref());
         if (!matches && !(neverNull && rest.remove(new Expr.Not(mark.ref())))) {
@@ -105,6 +105,22 @@ record SimplifyJoins(Context.Site site) {
         return Rels.filter(
                 Rels.extend(tested, List.of(new Assignment(mark, matches ? Expr.Literal.TRUE : Expr.Literal.FALSE))),
                 rest);
+    }
+
+    private static boolean isNeverNull(Expr test) {
+        if (test instanceof Expr.And || test instanceof Expr.Or || test instanceof Expr.Not) {
+            return test.operands().stream().allMatch(SimplifyJoins::isNeverNull);
+        }
+        if (test instanceof Expr.Call call && call.function().equals("coalesce")) {
+            return isNeverNull(call.arguments().getLast());
+        }
+        return test instanceof Expr.IsNull
+                || (test instanceof Expr.Literal literal && literal.text() != null)
+                || (test instanceof Expr.Compare compare && treatsNullAsValue(compare));
+    }
+
+    private static boolean treatsNullAsValue(Expr.Compare compare) {
+        return compare.comparison() == Expr.Comparison.DISTINCT || compare.comparison() == Expr.Comparison.NOT_DISTINCT;
     }
 
     private static boolean rejectsNull(Expr predicate, Column column) {
@@ -122,9 +138,7 @@ record SimplifyJoins(Context.Site site) {
     private static boolean isNullWith(Expr expr, Column column) {
         boolean strict = switch (expr) {
             case Expr.Cast _, Expr.Not _ -> true;
-            case Expr.Compare compare ->
-                compare.comparison() != Expr.Comparison.DISTINCT
-                        && compare.comparison() != Expr.Comparison.NOT_DISTINCT;
+            case Expr.Compare compare -> !treatsNullAsValue(compare);
             case Expr.Call call -> STRICT_FUNCTIONS.contains(call.function());
             case Expr.Ref _,
                     Expr.Literal _,

@@ -17,7 +17,7 @@ public final class Costs {
     /** Encoding a page, or decoding it. */
     public static final double CODEC_BYTES_PER_SECOND = 1.5e9;
 
-    static final double DISK_BYTES_PER_SECOND = 300e6;
+    public static final double DISK_BYTES_PER_SECOND = 300e6;
     static final double TASK_SECONDS = 0.003;
     static final double BLOCK_SECONDS = 5e-6;
 
