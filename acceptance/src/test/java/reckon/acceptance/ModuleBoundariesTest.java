@@ -1,0 +1,58 @@
+package reckon.acceptance;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** Maven keeps the modules' dependencies pointing one way. These are the rules that it cannot see. */
+class ModuleBoundariesTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("reckon");
+    private static final String[] PURE = {
+        "reckon.planner..", "reckon.schedule..", "reckon.exchange..", "reckon.protocol..", "reckon.ledger.."
+    };
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("reckon.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void thePlannerAndTheStateMachinesHaveNoFilesSocketsThreadsOrClocks() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(PURE)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "java.nio.file..", "java.nio.channels..", "java.net..", "java.sql..", "org.apache.ratis..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void nothingButTheCommandsKnowsTheExample() {
+        classes()
+                .that()
+                .resideInAPackage("reckon.example..")
+                .should()
+                .onlyHaveDependentClassesThat()
+                .resideInAnyPackage("reckon.example..", "reckon.cli..")
+                .check(PRODUCT);
+    }
+}

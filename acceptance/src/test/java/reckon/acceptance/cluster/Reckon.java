@@ -1,0 +1,62 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import reckon.api.ApiJson;
+import reckon.local.Installation;
+import tools.jackson.databind.JsonNode;
+
+/** Calls bin/reckon as a user's script would. */
+public final class Reckon {
+    public record Result(int exitCode, String out, String err) {
+        public JsonNode json() {
+            return ApiJson.MAPPER.readTree(out);
+        }
+
+        public Result expect(int expected) {
+            assertThat(exitCode).as("the exit code, after:%n%s%n%s", out, err).isEqualTo(expected);
+            return this;
+        }
+    }
+
+    private Reckon() {}
+
+    public static Result call(Object... arguments) {
+        return call(Map.of(), arguments);
+    }
+
+    public static Result call(Map<String, String> environment, Object... arguments) {
+        try {
+            Path out = Files.createTempFile("reckon", ".out");
+            Path err = Files.createTempFile("reckon", ".err");
+            ProcessBuilder builder = Installation.reckon(
+                    List.of(), Arrays.stream(arguments).map(Object::toString).toList());
+            builder.environment().putAll(environment);
+            Process process = builder.redirectOutput(out.toFile())
+                    .redirectError(err.toFile())
+                    .start();
+            try {
+                assertThat(process.waitFor(10, TimeUnit.MINUTES))
+                        .as("%s ends", List.of(arguments))
+                        .isTrue();
+                return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+            } finally {
+                process.destroyForcibly();
+                Files.delete(out);
+                Files.delete(err);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}
