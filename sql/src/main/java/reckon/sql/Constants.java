@@ -2,13 +2,12 @@ package reckon.sql;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
@@ -19,9 +18,6 @@ final class Constants {
     /** A longer value stays a call, such as {@code repeat('x', 1000000)}, to keep the plan small. */
     private static final int LONGEST_FOLDED = 1_000;
 
-    private static final Instant FIRST_DAY = Instant.parse("0001-01-01T00:00:00Z");
-    private static final Instant LAST_DAY = Instant.parse("9999-12-31T23:59:59Z");
-    private static final Set<Kind> REPRINTED = Set.of(Kind.TIMESTAMP, Kind.TIMESTAMPTZ, Kind.INTERVAL);
     private static final Set<Kind> WIDER_THAN_INTEGER = Set.of(Kind.BIGINT, Kind.HUGEINT);
 
     private final Session session;
@@ -32,50 +28,64 @@ final class Constants {
     }
 
     Expr read(JsonNode constant) {
-        Expr value = read(constant, Types.read(constant.path("type")));
-        // DuckDB has its own way to print these, and others compare literals by their text.
-        return REPRINTED.contains(value.type().kind()) ? evaluate(value) : value;
+        return read(constant, Types.read(constant.path("type")));
     }
 
-    private static Expr read(JsonNode constant, Type type) {
+    /** DuckDB gives the value as it stores it, so it is asked to print what is not a plain number or text. */
+    private Expr read(JsonNode constant, Type type) {
         JsonNode value = constant.path("value");
         if (Nodes.flag(constant, "is_null")) {
             return new Expr.Literal(type, null);
         }
-        if (type.kind() == Kind.LIST) {
-            List<Expr> elements = Nodes.list(value, "children").stream()
-                    .map(element -> read(element, type.children().getFirst()))
-                    .toList();
-            return new Expr.Call("list_value", elements, type, false);
-        }
-        return new Expr.Literal(type, text(value, type));
-    }
-
-    private static String text(JsonNode value, Type type) {
         return switch (type.kind()) {
-            case BOOLEAN, VARCHAR, BLOB, FLOAT, DOUBLE -> value.asString();
+            case BOOLEAN, VARCHAR, BLOB, FLOAT, DOUBLE -> new Expr.Literal(type, value.asString());
             case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
-                integer(value).toString();
-            case DECIMAL -> new BigDecimal(integer(value), type.scale()).toPlainString();
+                new Expr.Literal(type, integer(value).toString());
+            case DECIMAL -> new Expr.Literal(type, new BigDecimal(integer(value), type.scale()).toPlainString());
+            case DATE -> moment(value, Integer.MAX_VALUE, "DATE '1970-01-01' + CAST(%s AS INTEGER)", type);
+            case TIME -> moment(value, Long.MAX_VALUE, "TIME '00:00:00' + to_microseconds(%s)", type);
+            case TIMESTAMP_S -> moment(value, Long.MAX_VALUE, "make_timestamp_ms(1000 * %s)", type);
+            case TIMESTAMP_MS -> moment(value, Long.MAX_VALUE, "make_timestamp_ms(%s)", type);
+            case TIMESTAMP -> moment(value, Long.MAX_VALUE, "make_timestamp(%s)", type);
+            case TIMESTAMP_NS -> moment(value, Long.MAX_VALUE, "make_timestamp_ns(%s)", type);
+            case TIMESTAMPTZ -> moment(value, Long.MAX_VALUE, "make_timestamptz(%s)", type);
             case INTERVAL ->
-                value.path("months").asLong(0) + " months " + value.path("days").asLong(0) + " days "
-                        + value.path("micros").asLong(0) + " microseconds";
-            case DATE -> LocalDate.EPOCH.plusDays(count(value, ChronoUnit.DAYS)).toString();
-            case TIMESTAMP, TIMESTAMPTZ ->
-                Instant.EPOCH
-                        .plus(count(value, ChronoUnit.MICROS), ChronoUnit.MICROS)
-                        .toString();
-            default -> throw new Untranslatable("a constant of type " + type);
+                evaluate(new Expr.Literal(
+                        type,
+                        value.path("months").asLong(0) + " months "
+                                + value.path("days").asLong(0) + " days "
+                                + value.path("micros").asLong(0) + " microseconds"));
+            case LIST, ARRAY -> new Expr.Call("list_value", children(value, type), type, false);
+            case STRUCT -> new Expr.Call("row", children(value, type), type, false);
+            case MAP -> Expr.call("map_from_entries", type, read(constant, Type.listOf(entry(type))));
+            case UUID -> {
+                BigInteger bits = integer(value);
+                // Stored with the top bit flipped, so that it sorts as a signed number.
+                yield new Expr.Literal(
+                        type,
+                        new UUID(bits.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE, bits.longValue()).toString());
+            }
+            case TIMETZ -> throw new Untranslatable("a constant of type " + type);
         };
     }
 
-    /** Units since 1970. Java and DuckDB spell the years before 1 and after 9999 differently. */
-    private static long count(JsonNode value, ChronoUnit unit) {
-        long count = value.asLong();
-        if (count < unit.between(Instant.EPOCH, FIRST_DAY) || count > unit.between(Instant.EPOCH, LAST_DAY)) {
-            throw new Untranslatable("a date outside the years 1 to 9999");
+    private List<Expr> children(JsonNode value, Type type) {
+        List<JsonNode> children = Nodes.list(value, "children");
+        return IntStream.range(0, children.size())
+                .mapToObj(i -> read(children.get(i), type.children().get(type.kind() == Kind.STRUCT ? i : 0)))
+                .toList();
+    }
+
+    private static Type entry(Type map) {
+        return new Type(Kind.STRUCT, "TUPLE(" + Sql.commas(map.children(), Type::sql) + ")", 0, 0, map.children());
+    }
+
+    private Expr moment(JsonNode value, long infinity, String ofTicks, Type type) {
+        long ticks = value.asLong();
+        if (ticks == infinity || ticks == -infinity) {
+            return new Expr.Literal(type, ticks > 0 ? "infinity" : "-infinity");
         }
-        return count;
+        return evaluate(new Expr.Template(List.of(ofTicks.split("%s", -1)), List.of(Expr.bigint(ticks)), type));
     }
 
     private static BigInteger integer(JsonNode value) {

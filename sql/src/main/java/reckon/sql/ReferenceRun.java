@@ -98,8 +98,10 @@ public record ReferenceRun(
                 .entrySet().stream()
                         .map(series -> " WHEN series = " + Sql.literal(series.getKey()) + " THEN " + series.getValue())
                         .collect(Collectors.joining());
+        // A failing cast raises, since error() would keep a query from using the number's alias.
         return "CREATE TEMP MACRO next_number(series, n) AS CAST(n + CASE WHEN series IS NULL"
-                + " THEN error('the series of next_number is NULL')" + last + " ELSE 0 END AS BIGINT)";
+                + " THEN CAST(concat('the series of next_number is NULL', series) AS BIGINT)" + last
+                + " ELSE 0 END AS BIGINT)";
     }
 
     private static void execute(Session session, Definition definition, Path links, boolean once) {
@@ -138,12 +140,14 @@ public record ReferenceRun(
                         .map(option -> ", " + Sql.identifier(option.getKey()) + " = " + option.getValue())
                         .collect(Collectors.joining())
                 + ")";
-        if (!"true".equals(options.get("filename"))) {
+        String option = options.getOrDefault("filename", "false");
+        if (option.equals("false") || option.equals("0")) {
             return call;
         }
+        String column = option.startsWith("'") ? Sql.identifier(String.valueOf(session.evaluate(option))) : "filename";
         String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
-        return "(SELECT * REPLACE (" + prefix + " || filename[length(" + Sql.literal(root)
-                + ") + 1:] AS filename) FROM " + call + ")";
+        return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
+                + column + ") FROM " + call + ")";
     }
 
     private static List<String> write(Session session, Path out) throws IOException {

@@ -22,7 +22,7 @@ final class Restrictions {
 
     private static final Pattern ENVIRONMENT = Pattern.compile(
             "current_(connection_id|query|query_id|transaction_id)|txid_current|(next|curr|set)val|setseed|sleep_ms"
-                    + "|stats|vector_type|write_log");
+                    + "|alias|stats|vector_type|write_log");
 
     private Restrictions() {}
 

@@ -9,13 +9,14 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -23,9 +24,10 @@ import tools.jackson.databind.json.JsonMapper;
 record Session(Connection connection) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
     private static final AtomicReference<@Nullable Connection> IDLE = new AtomicReference<>();
+    /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
+    private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
     /** DuckDB bounds the depth of what it writes. */
     private static final JsonMapper JSON = JsonMapper.builder(JsonFactory.builder()
-                    .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(Integer.MAX_VALUE)
                             .build())
@@ -105,7 +107,13 @@ record Session(Connection connection) implements AutoCloseable {
     }
 
     private JsonNode serialized(String call, String query, int line) {
-        JsonNode reply = JSON.readTree(column("SELECT " + call).getFirst());
+        String text = Objects.requireNonNullElse(column("SELECT " + call).getFirst(), "");
+        if (text.isEmpty()) {
+            throw new Refusal(
+                    line,
+                    "the statement has a constant that is not text or a number, such as a BIT string, which is not supported");
+        }
+        JsonNode reply = JSON.readTree(NOT_FINITE.matcher(text).replaceAll(number -> '"' + number.group() + '"'));
         if (reply.path("error").asBoolean(false)) {
             String before = before(query, reply.path("position").asInt(0));
             throw new Refusal(

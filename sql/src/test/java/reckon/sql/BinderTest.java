@@ -162,6 +162,10 @@ class BinderTest {
         assertThat(bench.run(
                         SampleTables.pipeline("SELECT count(*) FROM (" + "FROM r UNION ALL ".repeat(300) + "FROM r)")))
                 .containsExactly("(" + 301 * 13 + ",)");
+        String wide = "SELECT CASE" + " WHEN id < 0 THEN 0".repeat(1_000) + " ELSE id END FROM l WHERE id = 1"
+                + " AND id < 9".repeat(1_000) + " AND (id = 1" + " OR id = 9".repeat(1_000) + ") AND id IN (1"
+                + ", 9".repeat(5_000) + ")";
+        assertThat(bench.run(SampleTables.pipeline(wide))).containsExactly("(1,)");
         StringBuilder chain = new StringBuilder("WITH c0 AS (SELECT 0 AS n)");
         for (int i = 1; i <= 200; i++) {
             chain.append(", c" + i + " AS (SELECT n + 1 AS n FROM c" + (i - 1) + ")");

@@ -53,6 +53,7 @@ class RefusalTest {
             DESCRIBE v                                                        | 2 | DESCRIBE is not supported
             SELECT current_setting('threads')                                 | 2 | current_setting is not supported
             SELECT pg_sleep(a) FROM v                                         | 2 | sleep_ms is not supported
+            SELECT get_bit('0110010'::BIT, 2)                                 | 2 | such as a BIT string
             SELECT rowid FROM v                                               | 2 | rowid is not supported
             SELECT 'a'::ENUM('a') AS e                                        | 2 | the column "e" has the type ENUM
             SELECT 'a' COLLATE NOCASE AS s                                    | 2 | the column "s" has a collation

@@ -3,6 +3,7 @@ package reckon.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Assignment;
@@ -136,6 +138,19 @@ class SqlWriterTest {
         assertThatThrownBy(() -> session.execute("FROM read_text('pom.xml')")).hasMessageContaining("Permission");
         assertThatThrownBy(() -> session.execute("SET enable_external_access = true"))
                 .hasMessageContaining("locked");
+    }
+
+    @Test
+    void aConfinedDatabaseStillSpills(@TempDir Path spill) throws SQLException {
+        String sort =
+                "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY hash(i), i) AS n FROM range(3000000) t(i))";
+        try (Session small =
+                        new Session(Databases.open(new Databases.Settings(1, 50L << 20, spill, "UTC", List.of(), "")));
+                Session noDisk =
+                        new Session(Databases.open(new Databases.Settings(1, 50L << 20, null, "UTC", List.of(), "")))) {
+            assertThat(small.evaluate(sort)).isEqualTo("3000000");
+            assertThatThrownBy(() -> noDisk.evaluate(sort)).hasMessageContaining("Out of Memory");
+        }
     }
 
     private static WindowCall range(WindowCall call, Bound start, Bound end) {

@@ -36,7 +36,7 @@ final class Workbench implements AutoCloseable {
     /** @param ordersJoins lets DuckDB order the joins, since no planner has */
     Workbench(Path folder, boolean ordersJoins) throws SQLException {
         this.folder = folder;
-        this.stock = open("");
+        this.stock = open(Databases.UNEVEN_AVERAGES);
         this.planned = open(Databases.PLANNED_SQL_DISABLES.replace("join_order,", ordersJoins ? "" : "join_order,"));
         stock.setVariables(SETTINGS.variables());
         stock.execute("CREATE MACRO next_number(series, n) AS CAST(n AS BIGINT)");

@@ -32,6 +32,8 @@ SELECT MAP {'a': a, 'b': b} AS m, m['a'], map_keys(m), map_entries(m), cardinali
 SELECT list_transform(li, lambda v: v + a), list_transform(li, lambda v, i: v * 10 + i), list_filter(li, lambda v: v > b AND s <> ''), [v * 2 FOR v IN li IF v > a], list_transform(li, lambda v: 1) FROM l
 SELECT list_transform(li, lambda v, i: list_reduce(li, lambda p, q: p * 2 - q + v + b * i, 0) + a), list_reduce([1, a, b], lambda p, q, i: p * 10 + q * i), list_transform(li, lambda v: {'v': v, 's': s || '''', 'l': [w + v + id FOR w IN li]}) FROM l
 CREATE VIEW j AS SELECT id, to_json(st) AS doc FROM l; CREATE TABLE t AS SELECT doc, doc -> 'x', doc ->> '$."y z"', json_object('k', doc), to_json([doc]), json_transform(doc, '{"x": "INTEGER"}'), json_keys(doc), '{"a": 1}'::JSON FROM j
+SELECT MAP {1: 'one', 2: NULL}[a], map_contains(MAP {'k': {'n': [1]}}, 'k'), struct_values({'a': 1, 'b': 'x'}), struct_contains((3, 4), a), array_distance([1, 2]::FLOAT[2], [a, b]::FLOAT[2]) FROM l WHERE a + b > 0
+SELECT concat('550e8400-e29b-41d4-a716-446655440000'::UUID, ''), uuid_extract_version('f50e8400-e29b-41d4-a716-446655440000'::UUID), isnan('nan'::FLOAT), isinf('-inf'::FLOAT), abs('inf'::DOUBLE), '"value":NAN', year('infinity'::DATE), year('-infinity'::TIMESTAMP), year(DATE '0044-03-15 (BC)'), minute(TIME '12:34:00'), hour(TIMESTAMP_S '2020-01-01 05:00:00'), millisecond(TIMESTAMP_MS '1960-01-01 05:00:00.125'), nanosecond(TIMESTAMP_NS '2021-08-03 11:59:44.123456789'), epoch_us(TIMESTAMPTZ '2020-01-01 05:00:00.000001+02')
 SELECT typeof(a), random() BETWEEN 0 AND 1, uuid() IS NULL, version() <> '' FROM l
 
 -- Joins
