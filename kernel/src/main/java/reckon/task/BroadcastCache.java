@@ -13,7 +13,8 @@ import reckon.plan.Rel;
  */
 final class BroadcastCache {
     /** The type of what is built, from which rows, for which keys, and with which of their columns. */
-    record Key<T>(Class<T> type, String runId, int stage, Rel rows, List<Column> keys, List<Column> layout) {}
+    record Key<T>(
+            Class<T> type, String runId, int execution, int stage, Rel rows, List<Column> keys, List<Column> layout) {}
 
     private record Entry(Object built, long bytes) {}
 

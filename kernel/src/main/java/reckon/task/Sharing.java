@@ -14,7 +14,13 @@ import reckon.plan.Stage;
 record Sharing(Attempt attempt, Steps steps, BroadcastCache cache) {
     <T> BroadcastCache.Key<T> key(Class<T> type, Rel rows, List<Column> keys, List<Column> layout) {
         return new BroadcastCache.Key<>(
-                type, attempt.run().runId(), attempt.stage().id(), rows, keys, layout);
+                type,
+                attempt.run().runId(),
+                attempt.run().execution(),
+                attempt.stage().id(),
+                rows,
+                keys,
+                layout);
     }
 
     /** @param build gives nothing if the rows do not fit */

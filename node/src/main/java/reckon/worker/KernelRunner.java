@@ -1,5 +1,6 @@
 package reckon.worker;
 
+import java.util.concurrent.CompletableFuture;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Work;
@@ -8,14 +9,22 @@ import reckon.task.Kernel;
 /** Executes tasks in the kernel, which it warms up in the background. */
 final class KernelRunner implements TaskRunner {
     private final Kernel kernel;
+    private final CompletableFuture<Void> warmUp;
 
     KernelRunner(Kernel kernel) {
         this.kernel = kernel;
-        Thread.ofPlatform().name("warm-up").daemon().start(kernel::warmUp);
+        warmUp = CompletableFuture.runAsync(
+                kernel::warmUp,
+                action -> Thread.ofPlatform()
+                        .name("warm-up")
+                        .stackSize(Kernel.STACK_BYTES)
+                        .daemon()
+                        .start(action));
     }
 
     @Override
     public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+        awaitWarmUp();
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
     }
 
@@ -26,6 +35,12 @@ final class KernelRunner implements TaskRunner {
 
     @Override
     public void close() {
+        awaitWarmUp();
         kernel.close();
+    }
+
+    /** It uses the kernel's slots. If it fails, so will the first task, which is where that gets reported. */
+    private void awaitWarmUp() {
+        warmUp.exceptionally(_ -> null).join();
     }
 }

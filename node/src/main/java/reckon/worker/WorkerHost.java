@@ -31,6 +31,7 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Work;
 import reckon.protocol.WorkerInfo;
+import reckon.task.Kernel;
 
 /**
  * Carries events to a {@link WorkerCore} and carries out its effects. The core has a thread of its own that never
@@ -90,7 +91,11 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private static ScheduledThreadPoolExecutor threads(String name, int count) {
         return new ScheduledThreadPoolExecutor(
                 count,
-                Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+                Thread.ofPlatform()
+                        .name(name + "-", 0)
+                        .stackSize(Kernel.STACK_BYTES)
+                        .daemon()
+                        .factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 

@@ -9,6 +9,15 @@ import java.util.SortedMap;
  * @param input the folder or {@code s3://} address that input paths are relative to
  * @param warehouse the folder or {@code s3://} address under which runs are published
  * @param series the last published number of every series that has one
+ * @param execution counts restarts, each of which makes the choices anew, so nothing cached may outlive one
  */
 public record RunSettings(
-        String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series) {}
+        String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series, int execution) {
+    public RunSettings(String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series) {
+        this(runId, input, warehouse, timeZone, series, 0);
+    }
+
+    public RunSettings inExecution(int number) {
+        return new RunSettings(runId, input, warehouse, timeZone, series, number);
+    }
+}

@@ -9,7 +9,7 @@ import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 
 /** What tasks need of their run. The leader encodes it once, and only task threads decode it. */
-public record Work(StagePlan plan, RunSettings settings, int execution) {
+public record Work(StagePlan plan, RunSettings settings) {
     public byte[] encode() {
         var bytes = new ByteArrayOutputStream();
         Json.BINARY.writeValue(new DeflaterOutputStream(bytes), this);

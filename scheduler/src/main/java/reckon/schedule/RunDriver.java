@@ -44,7 +44,8 @@ final class RunDriver {
         stragglers = new Stragglers(run, placement);
         progress = new Progress(run, lineage);
         RunRequest request = run.request;
-        begin = new Order.Begin(run.shape, new Work(request.plan(), request.settings(), request.execution()).encode());
+        begin = new Order.Begin(
+                run.shape, new Work(request.plan(), request.settings().inExecution(request.execution())).encode());
         begunMillis = run.now;
         movedMillis = run.now;
     }

@@ -172,6 +172,7 @@ final class SimulatedCoordinator extends Node {
                                 .toList(),
                         "{}");
                 simulation.submissionOf(runId).figures = figures;
+                simulation.submissionOf(runId).timeline = scheduler.timeline(runId);
                 submit(publish, _ -> {});
             });
         }

@@ -100,6 +100,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
             long doneMicros = machine.disk.pass(store.takeDiskBytes(), events.micros());
             proceed(job, doneMicros, () -> {
                 core.finished(job, report, (events.micros() - startMicros) / 1000, events.millis());
+                simulation.workedSeconds += (events.micros() - startMicros) / 1e6;
                 simulation.onFinish.accept(this, job);
             });
         });

@@ -42,6 +42,8 @@ final class Simulation {
 
     /** Real time, and so the one figure that a seed does not fix. */
     long schedulerNanos;
+    /** The time of all tasks that ran to their end. */
+    double workedSeconds;
 
     private final Map<String, Submission> byKey = new LinkedHashMap<>();
     private final Map<String, Submission> byRunId = new HashMap<>();

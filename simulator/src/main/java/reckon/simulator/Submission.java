@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.StagePlan;
+import reckon.schedule.AttemptView;
 import reckon.schedule.RunFigures;
 
 /** One key, from its client's point of view. */
@@ -25,6 +26,7 @@ final class Submission {
     @Nullable
     RunFigures figures;
 
+    List<AttemptView> timeline = List.of();
     int restarts;
 
     Submission(String key, StagePlan plan, boolean drawsNumbers, double nowSeconds) {
