@@ -40,11 +40,7 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
     }
 
     private static Layout withoutCounts(Layout layout) {
-        return new Layout(
-                layout.fields().stream()
-                        .map(field -> new Layout.Field(field.name(), field.type(), Math.min(1, field.votes()), 0))
-                        .toList(),
-                layout.options());
+        return layout.withFields(field -> new Layout.Field(field.name(), field.type(), Math.min(1, field.votes()), 0));
     }
 
     private AgreedFile withCopy(AgreedFile copy) {

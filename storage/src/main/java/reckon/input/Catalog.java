@@ -114,7 +114,7 @@ public final class Catalog implements AutoCloseable {
             InputSite.Sample sample = holders.isEmpty()
                     ? shared.sample(request)
                     : on(holders.getFirst(), () -> site(holders.getFirst()).sample(request));
-            Path path = Scratch.write(sample.parquet());
+            Path path = Scratch.write(Scratch.newPath(".parquet"), sample.parquet());
             synchronized (samples) {
                 samples.add(path);
             }

@@ -7,15 +7,19 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Databases;
+import reckon.sql.Types;
 
 /** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
 final class Database implements AutoCloseable {
     private final List<Path> folders;
+    private final Map<String, Type> types = new ConcurrentHashMap<>();
     private @Nullable DuckDBConnection connection;
 
     Database(List<Path> folders) {
@@ -54,14 +58,15 @@ final class Database implements AutoCloseable {
     }
 
     Type type(String text) {
-        String name = text("typeof(CAST(NULL AS " + text + "))").replace(" WITH TIME ZONE", "TZ");
-        if (name.endsWith("[]")) {
-            return Type.listOf(type(name.substring(0, name.length() - 2)));
+        return types.computeIfAbsent(text, this::parse);
+    }
+
+    private Type parse(String text) {
+        try (Connection own = connect()) {
+            return Types.parse(own, text);
+        } catch (SQLException e) {
+            throw failure(e);
         }
-        String[] parts = name.split("[(,)]");
-        return parts[0].equals("DECIMAL")
-                ? Type.decimal(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]))
-                : Type.of(Type.Kind.valueOf(name));
     }
 
     private static ReckonException failure(SQLException e) {

@@ -12,6 +12,9 @@ import reckon.parquet.ByteRange;
 
 /** A file of a folder. It is read rather than mapped, since a mapped file that shrinks crashes native code. */
 final class FolderFile implements OpenFile {
+    /** The kernel reads as much along with the first page. */
+    private static final int MIN_READ_AHEAD_BYTES = 128 << 10;
+
     private final Path path;
     private final Store.Entry entry;
     private final FileChannel channel;
@@ -57,7 +60,11 @@ final class FolderFile implements OpenFile {
     }
 
     @Override
-    public void expect(List<ByteRange> ranges) {}
+    public void expect(List<ByteRange> ranges) {
+        if (entry.bytes() >= MIN_READ_AHEAD_BYTES) {
+            ReadAhead.request(path, ranges);
+        }
+    }
 
     @Override
     public Path localPath(List<ByteRange> ranges) {

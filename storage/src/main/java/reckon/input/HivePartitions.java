@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -31,6 +32,10 @@ final class HivePartitions {
 
     /** The keys of a path, each with its value as SQL. */
     static SortedMap<String, String> valuesOf(String path) {
+        return valuesOf(path, HivePartitions::decode);
+    }
+
+    private static SortedMap<String, String> valuesOf(String path, UnaryOperator<String> decoder) {
         SortedMap<String, String> values = new TreeMap<>();
         String[] names = path.split("/");
         for (int i = 0; i < names.length - 1; i++) {
@@ -38,7 +43,7 @@ final class HivePartitions {
             if (equals > 0 && equals == names[i].lastIndexOf('=') && !names[i].contains("?")) {
                 String value = names[i].substring(equals + 1);
                 boolean isNull = value.equalsIgnoreCase("NULL") || value.equals("__HIVE_DEFAULT_PARTITION__");
-                values.putIfAbsent(decode(names[i].substring(0, equals)), isNull ? "NULL" : Sql.literal(decode(value)));
+                values.putIfAbsent(names[i].substring(0, equals), isNull ? "NULL" : Sql.literal(decoder.apply(value)));
             }
         }
         return values;
@@ -57,7 +62,8 @@ final class HivePartitions {
             return List.of();
         }
         for (AgreedFile file : files) {
-            SortedMap<String, String> own = valuesOf(file.file().path());
+            // DuckDB detects a type from the folder's name as it is, with its escapes.
+            SortedMap<String, String> own = valuesOf(file.file().path(), UnaryOperator.identity());
             if (!own.keySet().equals(values.keySet())) {
                 if (demanded) {
                     throw new ReckonException(

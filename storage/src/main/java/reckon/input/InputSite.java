@@ -24,7 +24,7 @@ public interface InputSite {
             String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {}
 
     /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields. */
-    record SampleRequest(String root, Pin pin, List<Source.Field> fields, int piece, int rows) {}
+    record SampleRequest(String root, boolean published, Pin pin, List<Source.Field> fields, int piece, int rows) {}
 
     /** @param parquet a whole Parquet file */
     record Sample(byte[] parquet) {}

@@ -3,14 +3,20 @@ package reckon.input;
 import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Type;
 
 /**
  * The columns of some files, in their order there, and how those files are read.
  *
  * @param options arguments for DuckDB's reader, as constant SQL
+ * @param csv null for Parquet
  */
-public record Layout(List<Field> fields, SortedMap<String, String> options) {
+public record Layout(
+        List<Field> fields,
+        SortedMap<String, String> options,
+        @Nullable CsvDialect csv) {
     /**
      * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
      * @param bytes an estimate over all of these files
@@ -33,8 +39,12 @@ public record Layout(List<Field> fields, SortedMap<String, String> options) {
         return -1;
     }
 
+    Layout withFields(UnaryOperator<Field> change) {
+        return new Layout(fields.stream().map(change).toList(), options, csv);
+    }
+
     /** The options, ready to follow a reader's first argument. */
-    String arguments() {
+    static String arguments(SortedMap<String, String> options) {
         StringBuilder sql = new StringBuilder(", hive_partitioning = false");
         options.forEach(
                 (name, value) -> sql.append(", ").append(name).append(" = ").append(value));

@@ -7,27 +7,27 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import reckon.sql.Sql;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
 public final class LocalSite implements InputSite, AutoCloseable {
     private static final int MAX_DATABASES = 4;
 
-    private final Function<String, Store> stores;
+    private final BiFunction<String, Boolean, Store> stores;
     private final SequencedMap<List<Path>, Database> databases = new LinkedHashMap<>();
 
     public LocalSite() {
         this(Store::at);
     }
 
-    LocalSite(Function<String, Store> stores) {
+    LocalSite(BiFunction<String, Boolean, Store> stores) {
         this.stores = stores;
     }
 
     @Override
     public Survey survey(SurveyRequest request) {
-        Store store = stores.apply(request.root());
+        Store store = stores.apply(request.root(), request.spec().published());
         List<Glob> globs = Glob.allOf(request.spec());
         List<Store.Entry> entries;
         try {
@@ -39,26 +39,26 @@ public final class LocalSite implements InputSite, AutoCloseable {
         ReadOptions options = new ReadOptions(request.spec(), database);
         return switch (request.spec().format()) {
             case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
-            case CSV ->
-                throw new reckon.plan.ReckonException(
-                        reckon.plan.ReckonException.Kind.USAGE, "read_csv is not supported yet.");
+            case CSV -> new CsvSurvey(store, options, database).of(entries);
         };
     }
 
     @Override
     public Sample sample(SampleRequest request) {
-        Store store = stores.apply(request.root());
+        Store store = stores.apply(request.root(), request.published());
         Path target = Scratch.newPath(".parquet");
+        Path spare = Scratch.newPath(".csv");
         return Failures.reading(request.pin().file().path(), () -> {
             try (OpenFile file = store.open(request.pin().entry())) {
                 databaseFor(store)
-                        .rows("COPY (" + Sampling.query(request, file) + ") TO " + Sql.literal(target.toString())
+                        .rows("COPY (" + Sampling.query(request, file, spare) + ") TO " + Sql.literal(target.toString())
                                 + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)");
                 return new Sample(Files.readAllBytes(target));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             } finally {
                 Scratch.delete(target);
+                Scratch.delete(spare);
             }
         });
     }

@@ -41,7 +41,7 @@ final class OpenSplit implements FileRows {
         }
         file = store.open(pin.entry());
         try {
-            stored = new ParquetPieces(pin, file).rows(split, wanted, workspace, queries);
+            stored = Pieces.of(pin, file).rows(split, wanted, workspace, queries);
         } catch (RuntimeException e) {
             file.close();
             throw e;

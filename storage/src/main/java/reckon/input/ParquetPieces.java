@@ -1,5 +1,6 @@
 package reckon.input;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import reckon.columns.Queries;
@@ -10,10 +11,11 @@ import reckon.parquet.Footer.RowGroup;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
 import reckon.plan.Split;
+import reckon.plan.Type;
 import reckon.sql.Sql;
 
 /** The row groups of a pinned Parquet file, and the choice between our own reader and DuckDB's. */
-final class ParquetPieces {
+final class ParquetPieces implements Pieces {
     private final Pin pin;
     private final OpenFile file;
     private final Footer footer;
@@ -30,7 +32,8 @@ final class ParquetPieces {
         footerRange = new ByteRange(file.size() - bytes.length, file.size());
     }
 
-    FileRows rows(Split split, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
+    @Override
+    public FileRows rows(Split split, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
         int first = Math.min(split.firstPiece(), footer.groupCount());
         int end = Math.min(split.endPiece(), footer.groupCount());
         List<RowGroup> groups = footer.groups().subList(first, end);
@@ -62,8 +65,13 @@ final class ParquetPieces {
         return true;
     }
 
-    /** A table for DuckDB that starts at a piece and has at least so many rows, if the file has. */
-    String firstRows(int piece, int rows) {
+    @Override
+    public String convert(String column, String name, Type type) {
+        return "TRY_CAST(" + column + " AS " + type.sql() + ")";
+    }
+
+    @Override
+    public String firstRows(int piece, int rows, Path spare) {
         int end = piece;
         while (end < footer.groupCount() && rowsBefore(end) - rowsBefore(piece) < rows) {
             end++;
@@ -77,7 +85,7 @@ final class ParquetPieces {
         footer.groups().subList(first, end).forEach(group -> ranges.addAll(ParquetRows.rangesOf(group, columns)));
         String reader = "read_parquet("
                 + Sql.literal(Glob.escape(file.localPath(ranges).toString()))
-                + pin.layout().arguments() + ")";
+                + Layout.arguments(pin.layout().options()) + ")";
         long rows = rowsBefore(end) - rowsBefore(first);
         if (rows == footer.rows()) {
             return reader;

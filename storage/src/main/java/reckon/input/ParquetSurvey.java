@@ -78,7 +78,7 @@ final class ParquetSurvey {
                     field.votes() * files.size(),
                     storedBytes(files, columns.get(position))));
         }
-        return new Layout(fields, options);
+        return new Layout(fields, options, null);
     }
 
     /** Otherwise only DuckDB knows the columns' types, or the names that it gives to namesakes. */
@@ -104,7 +104,7 @@ final class ParquetSurvey {
             ByteRange footer = new ByteRange(file.size() - found.footerBytes(), file.size());
             String path =
                     Sql.literal(Glob.escape(file.localPath(List.of(footer)).toString()));
-            String arguments = new Layout(List.of(), options).arguments();
+            String arguments = Layout.arguments(options);
             return database.rows("DESCRIBE FROM read_parquet(" + path + arguments + ")").stream()
                     .map(row -> row.get(1).equals("\"NULL\"")
                             ? new Layout.Field(row.getFirst(), Type.INTEGER, 0, 0)

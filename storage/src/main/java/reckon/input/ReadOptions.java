@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
-import reckon.sql.Sql;
 
 /** The named arguments of a reader, under their usual names. Those that we cannot honour are refused here. */
 final class ReadOptions {
@@ -65,6 +65,7 @@ final class ReadOptions {
             "column_names", "names");
 
     private final SortedMap<String, String> values = new TreeMap<>();
+    private final Map<String, String> answers = new ConcurrentHashMap<>();
     private final Database database;
 
     ReadOptions(SourceSpec spec, Database database) {
@@ -96,6 +97,25 @@ final class ReadOptions {
         return Boolean.parseBoolean(database.text("CAST(" + value + " AS BOOLEAN)"));
     }
 
+    String text(String name, String otherwise) {
+        String value = values.get(name);
+        return value == null ? otherwise : answers.computeIfAbsent(value, database::text);
+    }
+
+    boolean isList(String name) {
+        return has(name) && database.text("typeof(" + values.get(name) + ")").endsWith("]");
+    }
+
+    /** An option that is one text or a list of them. */
+    List<String> texts(String name) {
+        if (!isList(name)) {
+            return has(name) ? List.of(text(name, "")) : List.of();
+        }
+        return database.rows("SELECT unnest(" + values.get(name) + ")").stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
     boolean unionByName() {
         return flag("union_by_name", false);
     }
@@ -113,9 +133,10 @@ final class ReadOptions {
         List<Source.Field> fields = new ArrayList<>();
         String value = values.get(name);
         if (value != null) {
-            for (List<String> member : database.rows("DESCRIBE SELECT unnest(" + value + ")")) {
-                String type = database.text("(" + value + ")[" + Sql.literal(member.getFirst()) + "]");
-                fields.add(new Source.Field(member.getFirst(), database.type(type), 0));
+            String members = "SELECT unnest(%s)".formatted(value);
+            List<String> types = database.rows(members).getFirst();
+            for (List<String> member : database.rows("DESCRIBE " + members)) {
+                fields.add(new Source.Field(member.getFirst(), database.type(types.get(fields.size())), 0));
             }
         }
         return fields;

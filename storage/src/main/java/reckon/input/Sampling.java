@@ -1,5 +1,6 @@
 package reckon.input;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import reckon.input.InputSite.SampleRequest;
@@ -25,7 +26,8 @@ final class Sampling {
         Pins pins = new Pins(source);
         int rows = whole ? ROWS : ROWS / Math.max(1, places.size());
         return places.stream()
-                .map(place -> new SampleRequest(root, pins.get(place.file()), source.fields(), place.piece(), rows))
+                .map(place -> new SampleRequest(
+                        root, source.spec().published(), pins.get(place.file()), source.fields(), place.piece(), rows))
                 .toList();
     }
 
@@ -55,23 +57,25 @@ final class Sampling {
         return places.stream().distinct().toList();
     }
 
-    static String query(SampleRequest request, OpenFile file) {
-        Pin pin = request.pin();
-        String rows = new ParquetPieces(pin, file).firstRows(request.piece(), request.rows());
-        return "SELECT "
-                + Sql.commas(request.fields(), field -> valueOf(pin, field) + " AS " + Sql.identifier(field.name()))
-                + " FROM " + rows + " LIMIT " + request.rows();
+    static String query(SampleRequest request, OpenFile file, Path spare) {
+        Pieces pieces = Pieces.of(request.pin(), file);
+        String columns = Sql.commas(
+                request.fields(),
+                field -> valueOf(request.pin(), pieces, field) + " AS " + Sql.identifier(field.name()));
+        return "SELECT " + columns + " FROM " + pieces.firstRows(request.piece(), request.rows(), spare) + " LIMIT "
+                + request.rows();
     }
 
-    private static String valueOf(Pin pin, Source.Field field) {
-        String value;
+    private static String valueOf(Pin pin, Pieces pieces, Source.Field field) {
         try {
             String constant = pin.constantOf(field.name(), field.type());
-            value = constant == null ? "#" + (pin.positionOf(field.name(), field.type()) + 1) : constant;
+            return constant != null
+                    ? constant
+                    : pieces.convert(
+                            "#" + (pin.positionOf(field.name(), field.type()) + 1), field.name(), field.type());
         } catch (ReckonException refused) {
             // Only a scan of this column may fail the run, and there may be none.
-            value = "NULL";
+            return "CAST(NULL AS " + field.type().sql() + ")";
         }
-        return "TRY_CAST(" + value + " AS " + field.type().sql() + ")";
     }
 }

@@ -53,12 +53,13 @@ public final class Scanner implements BatchStream {
             List<Column> columns,
             List<RowFilter> filters,
             Queries queries) {
-        return new Scanner(Store.at(root), source, splits, new Selection(columns, filters), queries);
+        return new Scanner(
+                Store.at(root, source.spec().published()), source, splits, new Selection(columns, filters), queries);
     }
 
     /** Where the files lie that a scan of this root may leave to DuckDB. Samples lie there too. */
     public static List<Path> readableFolders(String root) {
-        return Store.at(root).folders();
+        return Store.at(root, false).folders();
     }
 
     /** The rows read so far, before any filter. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.LoggerFactory;
+import reckon.plan.ReckonException;
 
 /** This process's private folder for samples, and for copies of objects that DuckDB has to read. */
 final class Scratch {
@@ -35,11 +36,11 @@ final class Scratch {
         }
     }
 
-    static Path write(byte[] parquet) {
+    static Path write(Path path, byte[] content) {
         try {
-            return Files.write(newPath(".parquet"), parquet);
+            return Files.write(path, content);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw ReckonException.of("write " + path, e);
         }
     }
 

@@ -42,7 +42,10 @@ final class SharedFields {
             List<Source.Field> partitions,
             ReadOptions options) {
         SequencedMap<String, SharedFields> columns = new LinkedHashMap<>();
+        // The columns of a file without rows count only if there is nothing else.
+        boolean anyRows = files.stream().anyMatch(file -> file.file().rows() > 0);
         files.stream()
+                .filter(file -> file.file().rows() > 0 || !anyRows)
                 .map(AgreedFile::layout)
                 .distinct()
                 .flatMap(layout -> layout.fields().stream())
@@ -52,8 +55,17 @@ final class SharedFields {
         SequencedMap<String, Source.Field> fields = new LinkedHashMap<>();
         columns.forEach((key, column) ->
                 fields.put(key, new Source.Field(column.name, column.type(format, toText), (long) column.bytes)));
-        if (fields.isEmpty()) {
-            options.fields("columns").forEach(field -> fields.put(Layout.keyOf(field.name()), field));
+        if (format == Format.CSV && options.has("columns")) {
+            long columnBytes = fields.values().stream()
+                    .mapToLong(Source.Field::bytes)
+                    .max()
+                    .orElse(0);
+            fields.clear();
+            options.fields("columns")
+                    .forEach(field -> fields.put(
+                            Layout.keyOf(field.name()), new Source.Field(field.name(), field.type(), columnBytes)));
+        } else if (format == Format.CSV && !options.isList("types")) {
+            options.fields("types").forEach(field -> checkKnown(field.name(), fields));
         }
         if (fields.isEmpty()) {
             throw new ReckonException(
@@ -78,6 +90,12 @@ final class SharedFields {
         }
         addFilename(fields, options);
         return List.copyOf(fields.values());
+    }
+
+    private static void checkKnown(String name, Map<String, Source.Field> fields) {
+        if (!fields.containsKey(Layout.keyOf(name))) {
+            throw new ReckonException(USAGE, "The option types names the column " + name + ", which no file has.");
+        }
     }
 
     private static void addFilename(Map<String, Source.Field> fields, ReadOptions options) {

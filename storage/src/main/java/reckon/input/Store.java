@@ -2,6 +2,8 @@ package reckon.input;
 
 import java.nio.file.Path;
 import java.util.List;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
 
 /** The files under one root. I/O errors are thrown unchecked, and {@link Failures} names the file. */
 interface Store {
@@ -11,8 +13,10 @@ interface Store {
      */
     record Entry(String path, long bytes, long modifiedMillis, String version) {}
 
-    static Store at(String root) {
-        return new FolderStore(Path.of(root));
+    static Store at(String root, boolean published) {
+        return S3Address.matches(root)
+                ? new BucketStore(S3Store.shared(), root, published)
+                : new FolderStore(Path.of(root));
     }
 
     /** The files that match any of the globs, each once, sorted by path. */

@@ -40,6 +40,10 @@ final class Widening {
         };
     }
 
+    static boolean isInteger(Type type) {
+        return SIGNED.contains(type.kind()) || UNSIGNED.contains(type.kind());
+    }
+
     /** The narrowest type that all of these fit. */
     static Optional<Type> common(List<Type> types, boolean toText) {
         int scale = types.stream().mapToInt(Type::scale).max().orElse(0);

@@ -4,36 +4,43 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 
 /** DuckDB takes it on trust that the text we give it is UTF-8, so text is checked where it enters. */
-final class Utf8 {
+public final class Utf8 {
     private Utf8() {}
 
-    static void check(byte[] data, int[] offsets, int count) {
-        int length = offsets[count];
-        if (isAscii(data, length)) {
-            return;
+    /** The first of some adjoining values that is not UTF-8, or -1. */
+    public static int firstInvalid(byte[] data, int[] offsets, int count) {
+        if (isAscii(data, 0, offsets[count])) {
+            return -1;
         }
-        try {
-            UTF_8.newDecoder().decode(ByteBuffer.wrap(data, 0, length));
-        } catch (CharacterCodingException e) {
-            throw new MalformedParquetException("a value is not valid UTF-8", e);
-        }
-        // Two broken values can make one whole character between them.
+        CharsetDecoder decoder = UTF_8.newDecoder();
         for (int i = 0; i < count; i++) {
-            if (offsets[i] < length && (data[offsets[i]] & 0xc0) == 0x80) {
-                throw new MalformedParquetException("a value is not valid UTF-8");
+            try {
+                if (!isAscii(data, offsets[i], offsets[i + 1])) {
+                    decoder.decode(ByteBuffer.wrap(data, offsets[i], offsets[i + 1] - offsets[i]));
+                }
+            } catch (CharacterCodingException e) {
+                return i;
             }
+        }
+        return -1;
+    }
+
+    static void check(byte[] data, int[] offsets, int count) {
+        if (firstInvalid(data, offsets, count) >= 0) {
+            throw new MalformedParquetException("a value is not valid UTF-8");
         }
     }
 
-    private static boolean isAscii(byte[] data, int length) {
+    private static boolean isAscii(byte[] data, int start, int end) {
         long bits = 0;
-        int i = 0;
-        for (; i + Long.BYTES <= length; i += Long.BYTES) {
+        int i = start;
+        for (; i + Long.BYTES <= end; i += Long.BYTES) {
             bits |= ByteCursor.longAt(data, i);
         }
-        for (; i < length; i++) {
+        for (; i < end; i++) {
             bits |= data[i];
         }
         return (bits & 0x8080808080808080L) == 0;

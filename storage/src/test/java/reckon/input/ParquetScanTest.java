@@ -9,10 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +20,7 @@ import reckon.plan.Column;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 
-class ParquetScanTest {
+class ParquetScanTest extends InputFixture {
     private static final String FLAT_TYPES = """
             SELECT i AS id, CASE WHEN i % 7 > 0 THEN i % 3 = 0 END AS flag, (i % 200 - 100)::TINYINT AS tiny,
                 (i % 250)::UTINYINT AS utiny, (i % 30000)::USMALLINT AS usmall, (hash(i) >> 32)::UINTEGER AS uint,
@@ -37,18 +34,6 @@ class ParquetScanTest {
                 CASE WHEN i % 1000 < 900 THEN repeat('é', i % 9) || i END AS text, NULL::VARCHAR AS silence,
                 encode('b' || i % 5000) AS bytes
             """;
-
-    private Input input;
-
-    @BeforeEach
-    void open(@TempDir Path folder) throws Exception {
-        input = new Input(folder);
-    }
-
-    @AfterEach
-    void close() throws Exception {
-        input.close();
-    }
 
     @ParameterizedTest
     @CsvSource({"snappy, v1", "zstd, v2", "gzip, v1", "lz4_raw, v2", "uncompressed, v1"})

@@ -1,0 +1,80 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+import reckon.warehouse.Warehouse;
+
+/** The objects under a prefix, each pinned by its ETag. */
+final class BucketStore implements Store {
+    /** A published file lies where its manifest says, so its version is its address, this mark and its ETag. */
+    private static final String AFTER_ADDRESS = "\n";
+
+    private final S3Store s3;
+    private final S3Address root;
+    private final boolean published;
+
+    /** @param published whether the root is a warehouse, of which only what manifests name is visible */
+    BucketStore(S3Store s3, String root, boolean published) {
+        this.s3 = s3;
+        this.root = S3Address.parse(root);
+        this.published = published;
+    }
+
+    @Override
+    public List<Entry> list(List<Glob> globs) {
+        return published ? listPublished(globs) : listObjects(globs);
+    }
+
+    private List<Entry> listObjects(List<Glob> globs) {
+        SortedMap<String, Entry> found = new TreeMap<>();
+        for (Glob glob : globs) {
+            for (S3Store.Listed object : s3.list(root.bucket(), root.folderPrefix() + glob.prefix())) {
+                String path =
+                        object.address().key().substring(root.folderPrefix().length());
+                if (glob.matches(path) && !path.endsWith("/")) {
+                    found.put(path, new Entry(path, object.bytes(), 0, object.version()));
+                }
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
+    private List<Entry> listPublished(List<Glob> globs) {
+        var files = Warehouse.open(root.toString(), s3).files().entrySet().stream()
+                .filter(file -> globs.stream().anyMatch(glob -> glob.matches(file.getKey())))
+                .toList();
+        return Parallel.map(files, parallelism(), file -> {
+            S3Address address = S3Address.parse(file.getValue().location());
+            return s3.list(address.bucket(), address.key()).stream()
+                    .filter(object -> object.address().equals(address))
+                    .map(object ->
+                            new Entry(file.getKey(), object.bytes(), 0, address + AFTER_ADDRESS + object.version()))
+                    .findFirst()
+                    .orElseThrow(() -> new ReckonException(DATA, "The published file " + address + " is missing."));
+        });
+    }
+
+    @Override
+    public OpenFile open(Entry entry) {
+        String[] version = entry.version().split(AFTER_ADDRESS);
+        S3Address address = published ? S3Address.parse(version[0]) : root.resolve(entry.path());
+        return new BucketFile(s3, address, version[version.length - 1], entry.bytes());
+    }
+
+    @Override
+    public List<Path> folders() {
+        return List.of(Scratch.FOLDER);
+    }
+
+    @Override
+    public int parallelism() {
+        return 32;
+    }
+}

@@ -1,0 +1,71 @@
+package reckon.input;
+
+import reckon.parquet.RandomAccess;
+
+/**
+ * Finds where a plain CSV file can be cut without reading what comes before. A line break is taken only if it cannot lie
+ * inside quotes: if it did, the next lone quote would close the field, so a delimiter or line end would follow it, and
+ * within the longest line allowed. Both neighbours of a cut find the same place. In a file that breaks those rules the
+ * piece before the cut ends inside quotes, and fails.
+ */
+final class CsvBoundaries {
+    private static final int BLOCK_BYTES = 256 << 10;
+
+    private final RandomAccess file;
+    private final CsvDialect dialect;
+    private byte[] block = {};
+    private long blockStart;
+
+    CsvBoundaries(RandomAccess file, CsvDialect dialect) {
+        this.file = file;
+        this.dialect = dialect;
+    }
+
+    /** Where a piece starts. Piece number {@code pieces} starts at the file's end. */
+    long startOf(int piece, int pieces) {
+        if (piece == 0 || piece == pieces) {
+            return piece == 0 ? 0 : file.size();
+        }
+        long firstRecord = 0;
+        for (int line = 0; line < dialect.leadingLines(); line++) {
+            firstRecord = afterLineBreak(firstRecord);
+        }
+        long candidate = afterLineBreak(Math.max(firstRecord - 1, file.size() * piece / pieces));
+        for (long quote = closingQuote(candidate); quote >= 0; quote = closingQuote(candidate)) {
+            candidate = afterLineBreak(quote);
+        }
+        return candidate;
+    }
+
+    private long afterLineBreak(long from) {
+        long at = from;
+        while (at < file.size() && byteAt(at) != '\n') {
+            at++;
+        }
+        return Math.min(file.size(), at + 1);
+    }
+
+    /** The quote that would end a field that is open here, or -1 if no field can be. */
+    private long closingQuote(long from) {
+        long end = Math.min(file.size(), from + dialect.maxLineBytes());
+        long at = from;
+        while (at < end && (byteAt(at) != '"' || byteAt(at + 1) == '"')) {
+            at += byteAt(at) == '"' ? 2 : 1;
+        }
+        int next = byteAt(at + 1);
+        return at < end && (next == dialect.delimiter().charAt(0) || next == '\n' || next == '\r' || next == ' ')
+                ? at
+                : -1;
+    }
+
+    private int byteAt(long offset) {
+        if (offset >= file.size()) {
+            return '\n';
+        }
+        if (offset < blockStart || offset >= blockStart + block.length) {
+            blockStart = offset;
+            block = file.read(offset, (int) Math.min(BLOCK_BYTES, file.size() - offset));
+        }
+        return block[(int) (offset - blockStart)];
+    }
+}

@@ -1,0 +1,74 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Type;
+
+/**
+ * What the options columns, names and types of read_csv say. DuckDB applies them by position, and so reads a file with
+ * another column order into the wrong columns. Here they rename by position only if the header does not contradict it.
+ */
+final class DeclaredColumns {
+    private final Database database;
+    private final boolean complete;
+    private final List<String> names = new ArrayList<>();
+    private final Map<String, Type> typesByKey = new HashMap<>();
+    private final List<Type> typesByPosition = new ArrayList<>();
+
+    DeclaredColumns(ReadOptions options, Database database) {
+        this.database = database;
+        complete = options.has("columns");
+        names.addAll(options.texts("names"));
+        List<Source.Field> typed = new ArrayList<>(options.fields("columns"));
+        typed.forEach(field -> names.add(field.name()));
+        if (options.isList("types")) {
+            options.texts("types").forEach(type -> typesByPosition.add(database.type(type)));
+        } else {
+            typed.addAll(options.fields("types"));
+        }
+        typed.forEach(field -> typesByKey.put(Layout.keyOf(field.name()), field.type()));
+    }
+
+    /** With all columns declared, a first line that has none of their names is a record, unless header says otherwise. */
+    boolean allowsHeader(List<String> firstLine) {
+        return !complete || firstLine.stream().anyMatch(name -> typesByKey.containsKey(Layout.keyOf(name)));
+    }
+
+    /** The file's columns. Those with a declared type have a vote, and the others none yet. */
+    List<Layout.Field> apply(Sniff sniff, boolean header) {
+        List<String> found = sniff.names();
+        boolean byPosition = !header || agreesByPosition(found);
+        if (complete && !header && found.size() != names.size()) {
+            throw new ReckonException(
+                    DATA,
+                    "line " + (sniff.skip() + 1) + ": expected " + names.size() + " fields, but found " + found.size()
+                            + ".");
+        }
+        List<Layout.Field> fields = new ArrayList<>();
+        for (int position = 0; position < found.size(); position++) {
+            String name = byPosition && position < names.size() ? names.get(position) : found.get(position);
+            Type type = position < typesByPosition.size()
+                    ? typesByPosition.get(position)
+                    : typesByKey.get(Layout.keyOf(name));
+            fields.add(new Layout.Field(
+                    name, type == null ? database.type(sniff.types().get(position)) : type, type == null ? 0 : 1, 0));
+        }
+        return fields;
+    }
+
+    private boolean agreesByPosition(List<String> found) {
+        List<String> keys = names.stream().map(Layout::keyOf).toList();
+        return (!complete || found.size() == names.size())
+                && IntStream.range(0, found.size()).allMatch(position -> {
+                    int declaredAt = keys.indexOf(Layout.keyOf(found.get(position)));
+                    return declaredAt < 0 || declaredAt == position;
+                });
+    }
+}

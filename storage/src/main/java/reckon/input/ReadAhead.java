@@ -1,0 +1,67 @@
+package reckon.input;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.List;
+import reckon.parquet.ByteRange;
+
+/**
+ * Asks Linux to read ranges into its cache while we decode others. Left alone it reads only when a column is asked for,
+ * so the disk and the core take turns. The JDK has no call for this.
+ */
+final class ReadAhead {
+    private static final boolean AVAILABLE = System.getProperty("os.name").equals("Linux");
+    /** Linux reads no more for one call than a device's read-ahead window, which may be this small. */
+    private static final int STEP_BYTES = 128 << 10;
+
+    private static final long MAX_BYTES = 64 << 20;
+
+    private ReadAhead() {}
+
+    private static final class Calls {
+        static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
+        static final int WILL_NEED = 3;
+        static final MethodHandle OPEN = of("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+        static final MethodHandle CLOSE = of("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+        static final MethodHandle ADVISE =
+                of("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+
+        static MethodHandle of(String name, FunctionDescriptor signature) {
+            Linker linker = Linker.nativeLinker();
+            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
+    }
+
+    /** It is only advice, so a failure is left for the read itself to meet. */
+    static void request(Path file, List<ByteRange> ranges) {
+        if (!AVAILABLE || ranges.isEmpty()) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            int descriptor =
+                    (int) Calls.OPEN.invokeExact(arena.allocateFrom(file.toString()), Calls.READ_ONLY_CLOSE_ON_EXEC);
+            if (descriptor < 0) {
+                return;
+            }
+            for (ByteRange range : ranges) {
+                long end = Math.min(range.end(), range.start() + MAX_BYTES / ranges.size() + (4 << 20));
+                for (long at = range.start(); at < end; at += STEP_BYTES) {
+                    int _ = (int)
+                            Calls.ADVISE.invokeExact(descriptor, at, Math.min(STEP_BYTES, end - at), Calls.WILL_NEED);
+                }
+            }
+            int _ = (int) Calls.CLOSE.invokeExact(descriptor);
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

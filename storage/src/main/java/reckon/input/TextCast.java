@@ -1,0 +1,101 @@
+package reckon.input;
+
+import static reckon.input.TextValues.UNUSUAL;
+
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import reckon.plan.Type;
+import reckon.sql.Sql;
+
+/**
+ * How one CSV column's text becomes its type. It is stricter than DuckDB's reader, which silently rounds 1.5 to a
+ * BIGINT, cuts the time off a DATE and drops the offset of a TIMESTAMP.
+ */
+final class TextCast {
+    private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,4})?");
+    private static final Pattern LEADING_ZERO = Pattern.compile("0\\d.*");
+    private static final Pattern YEAR_FIRST = Pattern.compile("-?(\\d{4}.*|\\p{Alpha}+)");
+    private static final Pattern OFFSET = Pattern.compile(".*:\\d\\d(\\.\\d+)? ?[-+][0:]*[1-9][\\d:]*");
+
+    private final Type type;
+    private final CsvDialect dialect;
+    private final boolean declared;
+    private final String format;
+    private final byte point;
+
+    TextCast(String column, Type type, CsvDialect dialect) {
+        this.type = type;
+        this.dialect = dialect;
+        declared = dialect.declared().contains(Layout.keyOf(column));
+        point = (byte) dialect.decimalSeparator().charAt(0);
+        format = switch (type.kind()) {
+            case DATE -> dialect.dateFormat();
+            case TIMESTAMP, TIMESTAMPTZ -> dialect.timestampFormat();
+            default -> "";
+        };
+    }
+
+    /** The stored value, or {@link TextValues#UNUSUAL}. */
+    long usual(byte[] text, int start, int end) {
+        return switch (type.kind()) {
+            case BIGINT -> TextValues.exact(text, start, end, 18, 0, point);
+            case INTEGER -> TextValues.exact(text, start, end, 9, 0, point);
+            case SMALLINT -> TextValues.exact(text, start, end, 4, 0, point);
+            case DECIMAL ->
+                type.width() > 18 ? UNUSUAL : TextValues.exact(text, start, end, type.width(), type.scale(), point);
+            case DOUBLE -> TextValues.floating(text, start, end, point);
+            case DATE -> format.startsWith("%Y-%d") ? UNUSUAL : TextValues.date(text, start, end);
+            case TIMESTAMP -> format.startsWith("%Y-%d") ? UNUSUAL : TextValues.timestamp(text, start, end);
+            default -> UNUSUAL;
+        };
+    }
+
+    /** The conversion for DuckDB, which gives NULL where it fails. */
+    String sql(String text) {
+        String value = text;
+        if (!format.isEmpty()) {
+            value = "try_strptime(" + text + ", " + Sql.literal(format) + ")";
+        } else if (type.kind() == Type.Kind.DATE) {
+            value = "CASE WHEN NOT regexp_matches(" + text + ", '\\d[ T][0:.]*[1-9]\\d*:|:[0:.]*[1-9]') THEN " + text
+                    + " END";
+        } else if (isExact() || type.isFloatingPoint()) {
+            value = "replace(replace(%s, %s, ''), %s, '.')"
+                    .formatted(text, Sql.literal(dialect.thousands()), Sql.literal(dialect.decimalSeparator()));
+        }
+        return "TRY_CAST(" + value + " AS " + type.sql() + ")";
+    }
+
+    /** Whether DuckDB's conversion would lose a part of the value, or have to guess. */
+    boolean wouldLose(String text) {
+        String value = text.strip();
+        if (isExact() || type.isFloatingPoint()) {
+            value = value.replace(dialect.thousands(), "");
+            if ((point != '.' && value.contains("."))
+                    || (!declared && LEADING_ZERO.matcher(value).matches())) {
+                return true;
+            }
+            value = value.replace((char) point, '.').replace("_", "");
+            return isExact()
+                    && NUMBER.matcher(value).matches()
+                    && new BigDecimal(value).stripTrailingZeros().scale() > type.scale();
+        }
+        return switch (type.kind()) {
+            case DATE, TIMESTAMPTZ ->
+                format.isEmpty() && !YEAR_FIRST.matcher(value).matches();
+            case TIMESTAMP ->
+                format.isEmpty()
+                        && (!YEAR_FIRST.matcher(value).matches()
+                                || OFFSET.matcher(value).matches());
+            default -> false;
+        };
+    }
+
+    private boolean isExact() {
+        return type.kind() == Type.Kind.DECIMAL || Widening.isInteger(type);
+    }
+
+    String advice() {
+        return (format.isEmpty() ? "" : " It is read in the format " + format + ".")
+                + (declared ? "" : " The type was detected from a sample; give another with the option types.");
+    }
+}

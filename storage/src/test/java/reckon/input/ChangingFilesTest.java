@@ -1,0 +1,105 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.TRANSIENT;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Source;
+
+class ChangingFilesTest extends InputFixture {
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void aFileAddedLaterIsLeftOutAndOneRewrittenOrDeletedIsNamed(String format) throws Exception {
+        Path file = input.copy("SELECT 1 AS a", "a." + format);
+        FileTime written = Files.getLastModifiedTime(file);
+        Source source = input.pin("*." + format);
+        input.copy("SELECT 2 AS a", "b." + format);
+        assertThat(input.scan(source)).containsExactly("1");
+
+        Files.setLastModifiedTime(input.copy("SELECT 3 AS a", "a." + format), written);
+        assertThat(Files.size(file)).isEqualTo(source.files().getFirst().bytes());
+        assertFails(DATA, () -> input.scan(source), "a." + format + " has changed");
+
+        Files.delete(file);
+        assertFails(DATA, () -> input.scan(source), "a." + format + " is missing");
+        Source.PinnedFile one = source.files().getFirst();
+        one = new Source.PinnedFile(one.path(), one.bytes(), one.fingerprint(), 1, 1, List.of("m1", "m2"));
+        Source copied = new Source(source.spec(), source.fields(), List.of(one), source.dialect());
+        assertFails(TRANSIENT, () -> input.scan(copied), "a." + format + " is missing");
+    }
+
+    @Test
+    void aRewriteThatTheFingerprintCannotSeeIsNoticedByItsTime() throws Exception {
+        String text = "a\n" + "1\n".repeat(500_000);
+        Path file = input.write("a.csv", text);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 5000));
+        Source source = input.pin("a.csv");
+        try (Scanner running = Scanner.open(
+                input.root.toString(), source, Input.pieces(source), Input.columns(source), List.of(), input.queries)) {
+            assertThat(running.next()).isNotNull();
+            input.write("a.csv", text.substring(0, 100_000) + "2" + text.substring(100_001));
+            assertFails(DATA, running::next, "a.csv has changed");
+        }
+        assertFails(DATA, () -> input.scan(source), "a.csv has changed");
+    }
+
+    @Test
+    void noRowsAddNothingAndNoBytesOfParquetAreReported() throws Exception {
+        input.copy("SELECT 'x' AS other WHERE false", "a.parquet");
+        assertThat(input.scan(input.assertReadsAsStock("a.parquet"))).isEmpty();
+        input.copy("SELECT 1 AS a", "b.parquet");
+        assertThat(input.scan(input.pin("*.parquet"))).containsExactly("1");
+        input.write("c.parquet", "");
+        assertFails(DATA, () -> input.pin("*.parquet"), "c.parquet", "0 bytes");
+        input.write("c.parquet", "PAR1 and then the upload broke off");
+        assertFails(DATA, () -> input.pin("*.parquet"), "c.parquet", "cut short");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv", "csv.gz"})
+    void noFailedReadOrCloseIsSwallowed(String format) throws Exception {
+        input.copy("SELECT i, 'x' || i AS t FROM range(100) t(i)", "a." + format);
+        Source source = input.pin("a." + format);
+        AtomicInteger calls = new AtomicInteger();
+        assertThat(scanFailingAt(source, calls, -1)).isEqualTo(input.scan(source));
+        assertThat(calls.get()).isGreaterThan(3);
+        for (int failing = 0; failing < calls.get(); failing++) {
+            int at = failing;
+            assertFails(TRANSIENT, () -> scanFailingAt(source, new AtomicInteger(), at), "a." + format, "disk gone");
+        }
+    }
+
+    private List<String> scanFailingAt(Source source, AtomicInteger calls, int failing) {
+        Store folder = new FolderStore(input.root);
+        Store store = (Store) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, _, open) -> {
+                    OpenFile file = folder.open((Store.Entry) open[0]);
+                    return Proxy.newProxyInstance(
+                            getClass().getClassLoader(), new Class<?>[] {OpenFile.class}, (_, method, arguments) -> {
+                                if (method.getName().matches("read|close|checkUnchanged")
+                                        && calls.getAndIncrement() == failing) {
+                                    throw new UncheckedIOException(new IOException("disk gone"));
+                                }
+                                try {
+                                    return method.invoke(file, arguments);
+                                } catch (InvocationTargetException e) {
+                                    throw e.getCause();
+                                }
+                            });
+                });
+        return Input.rows(new Scanner(
+                store, source, Input.pieces(source), new Selection(Input.columns(source), List.of()), input.queries));
+    }
+}

@@ -1,0 +1,32 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.ReckonException;
+
+/** Gives each test an empty input folder. */
+abstract class InputFixture {
+    Input input;
+
+    @BeforeEach
+    void open(@TempDir Path folder) throws Exception {
+        input = new Input(folder.resolve("input"));
+    }
+
+    @AfterEach
+    void close() throws Exception {
+        input.close();
+    }
+
+    static void assertFails(ReckonException.Kind kind, ThrowingCallable call, String... parts) {
+        assertThatThrownBy(call)
+                .hasMessageContainingAll(parts)
+                .extracting("kind")
+                .isEqualTo(kind);
+    }
+}
