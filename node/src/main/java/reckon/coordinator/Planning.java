@@ -12,6 +12,7 @@ import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
+import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,7 +40,9 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                         "expected " + request.expectFiles() + " input files, but found " + files + " under "
                                 + request.input());
             }
-            return work.apply(new Planning(pipeline, Statistics.NONE, options));
+            try (SampledStatistics statistics = SampledStatistics.open(pipeline.sources(), catalog::sample)) {
+                return work.apply(new Planning(pipeline, statistics, options));
+            }
         }
     }
 
