@@ -11,7 +11,7 @@ import reckon.planner.stage.OperatorClass;
  *
  * @param waits the longest chain of stages that wait for all of their producers
  * @param seconds from admission to publication, without faults
- * @param shuffledBytes what is sent between workers, before compression
+ * @param shuffledBytes what is sent between workers
  * @param prices indexed by edge
  */
 public record Planned(

@@ -9,6 +9,6 @@ public final class Planner {
     private Planner() {}
 
     public static Planned plan(Pipeline pipeline, Statistics statistics, PlanOptions options) {
-        return StagePlanner.plan(Rewriter.rewrite(pipeline, statistics, options), statistics, options);
+        return StagePlanner.plan(pipeline, Rewriter.rewrite(pipeline, statistics, options), statistics, options);
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Rel;
 import reckon.planner.PlanOptions;
+import reckon.planner.Rule;
 import reckon.planner.Statistics;
 
 class SpreadWindowTest {
@@ -133,6 +134,23 @@ class SpreadWindowTest {
     void otherFramesRunOnePartitionToATask(String window) {
         assertThat(engine.check(select("id, " + window + " AS w"), SPREAD).uses(Rel.AssignRange.class))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"JOIN totals ON key = k", "LEFT JOIN totals ON key IS NOT DISTINCT FROM k AND n < total - 5"})
+    void aJoinOnTheKeyFollowsTheRanges(String join) {
+        String sql = """
+                CREATE VIEW t AS FROM read_parquet('t/*.parquet');
+                CREATE VIEW totals AS SELECT k AS key, count(*) AS total FROM t GROUP BY k;
+                CREATE VIEW numbered AS SELECT k, row_number() OVER (PARTITION BY k ORDER BY id) AS n FROM t;
+                CREATE TABLE result AS SELECT k, n, total FROM numbered\s""" + join;
+
+        InProcess.Run run = engine.check(sql, SPREAD.switchOff(Rule.BROADCAST_JOINS));
+
+        assertThat(run.planned().operators())
+                .anyMatch(operator -> operator.how().contains("follows the ranges"));
+        assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
     }
 
     @Test

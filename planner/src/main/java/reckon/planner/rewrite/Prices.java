@@ -9,8 +9,8 @@ import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.planner.PlanOptions.Cluster;
+import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
-import reckon.planner.stage.Costs;
 
 /** What parts of a pipeline add to a run before it is cut into stages: seconds, with work spread over all slots. */
 record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {

@@ -10,6 +10,7 @@ import reckon.plan.Edge;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
+import reckon.planner.estimate.Costs;
 
 /**
  * Chooses each edge's mode. A mode's price is the time that it adds to the run: what it always costs, plus the expected
@@ -84,11 +85,10 @@ public final class EdgePrices {
         // Until the run ends, a lost task may need the edge again.
         double exposedHours = (timeline.seconds() - timeline.startSeconds(producer.id())) / 3600;
         double failures = options.failuresPerWorkerHour() * cluster.workers() * exposedHours;
-        double slotBytes = (double) edge.bytes() / Math.min(producer.tasks(), cluster.slots());
-        double resend = (double) edge.bytes()
-                / cluster.machines()
-                / Math.min(edge.partitions(), cluster.slots())
-                / Costs.WIRE_BYTES_PER_SECOND;
+        double bytes = (double) edge.bytes() * Costs.PACKED_SHARE;
+        double slotBytes = bytes / Math.min(producer.tasks(), cluster.slots());
+        double resend =
+                bytes / cluster.machines() / Math.min(edge.partitions(), cluster.slots()) / Costs.WIRE_BYTES_PER_SECOND;
 
         double hitsReader = Math.min(1, (double) timeline.readers(edge) / cluster.machines());
         double stream = failures * (staysHome(edge) ? rerun.shareSeconds() : hitsReader * fullSeconds(rerun.all()));
@@ -108,7 +108,7 @@ public final class EdgePrices {
         if (stream > Math.min(keep, durable)) {
             return new Price(stream, keep, durable, safe, "cheapest");
         }
-        if (failures > 0 && keep - stream < timeline.seconds() * LEAST_SAVING) {
+        if (failures > 0 && Math.min(keep, durable) - stream < timeline.seconds() * LEAST_SAVING) {
             return new Price(stream, keep, durable, safe, "streaming would save next to nothing");
         }
         return staysHome(edge) || failures == 0 || risk(rerun.all())

@@ -9,6 +9,7 @@ import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.planner.PlanOptions;
+import reckon.planner.estimate.Costs;
 
 /** Moves rows between tasks. The same move of the same rows is made once. */
 final class Exchanges {
@@ -33,7 +34,7 @@ final class Exchanges {
 
     /** How many tasks should share these rows. */
     int partitions(Rows rows) {
-        return sizing.partitions(rows.count(), graph.bytes(rows));
+        return sizing.partitions(sizing.hedged(rows), graph.bytes(rows));
     }
 
     /** Always an exchange, even from one task to one. Without keys it has one partition. */
@@ -89,11 +90,10 @@ final class Exchanges {
     }
 
     private double relaySeconds(double bytes, int tasks, int senders, int readers) {
-        double link = Costs.workerBytesPerSecond(cluster);
-        double copies = Costs.wireBytes(new Edge.Routing.Broadcast(), bytes, readers, cluster);
-        double sending = copies / Math.min(senders, cluster.workers()) / link
-                + Costs.BLOCK_SECONDS * Math.max(senders, Math.min(readers, cluster.workers()));
-        return senders == tasks ? sending : sending + bytes / tasks / link + 2 * Costs.STAGE_SECONDS;
+        double sending = Costs.broadcastSeconds(bytes, senders, readers, cluster);
+        double sharing =
+                bytes * Costs.PACKED_SHARE / tasks / Costs.workerBytesPerSecond(cluster) + Costs.EXTRA_STAGE_SECONDS;
+        return senders == tasks ? sending : sending + sharing;
     }
 
     /** Spreads rows whose tasks are far too few for the work ahead of them, given in rows. */
@@ -104,7 +104,8 @@ final class Exchanges {
 
     /** Every task that writes makes a file, so rows that are thinly spread are first brought together. */
     Rows forWriting(Rows rows) {
-        int writers = Math.max(partitions(rows), Math.ceilDiv(rows.tasks(), MOST_TASKS_PER_WRITER));
+        int writers = Math.max(
+                sizing.partitions(rows.count(), graph.bytes(rows)), Math.ceilDiv(rows.tasks(), MOST_TASKS_PER_WRITER));
         if (rows.tasks() <= writers * RESIZE_FACTOR) {
             return rows;
         }

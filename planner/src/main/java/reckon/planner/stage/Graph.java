@@ -105,11 +105,17 @@ final class Graph {
                 input.parts(),
                 part -> part.isExchange() ? add(Build.keep(part.handle(), part.columns()), part.rows()) : part);
         Layout layout = switch (routing) {
-            case Edge.Routing.Hash hash -> new Layout(nodes.size(), partitions, Lists.map(hash.keys(), List::of));
+            case Edge.Routing.Hash hash -> new Layout(nodes.size(), partitions, Lists.map(hash.keys(), List::of), null);
             case Edge.Routing.Forward _ -> input.only().layout();
             case Edge.Routing.Direct _, Edge.Routing.Broadcast _ -> Layout.scattered(nodes.size(), partitions);
         };
         return register(new Node.Work.Exchange(routing), senders, layout, input.count());
+    }
+
+    /** An exchange by a column that holds each row's range among some cuts, which start with the keys. */
+    Node exchangeByRange(Rows input, Column range, int ranges, List<Column> keys, Rows cuts) {
+        Layout layout = new Layout(nodes.size(), ranges, Lists.map(keys, List::of), keys.isEmpty() ? null : cuts);
+        return register(new Node.Work.Exchange(new Edge.Routing.Direct(range)), input.parts(), layout, input.count());
     }
 
     private Node register(Node.Work work, List<Node> inputs, Layout layout, double rows) {

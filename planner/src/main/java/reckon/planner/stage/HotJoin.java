@@ -31,8 +31,6 @@ final class HotJoin {
         }
     }
 
-    private static final double SAMPLES_PER_PARTITION = 100;
-
     private final Context context;
     private final Graph graph;
     private final Exchanges exchanges;
@@ -110,16 +108,14 @@ final class HotJoin {
     /** The keys that hold half a partition's share of a sample or more, under new ids. */
     private Rows hotKeys(Rows skewed, List<Column> columns) {
         List<Column> distinct = Lists.distinct(columns);
-        double samples = Math.min(skewed.count(), SAMPLES_PER_PARTITION * partitions);
-        Rows sample = graph.map(
-                skewed, samples, rows -> new Rel.Sample(Build.keep(rows, distinct), samples / skewed.count()));
+        Rows sample = context.sample(skewed, distinct, partitions);
         Column count = graph.column("rows", Type.BIGINT);
         Column total = graph.column("total", Type.HUGEINT);
         Expr isHot = Build.atMost(
                 Build.cast(total.ref(), Type.BIGINT), Build.infix(count.ref(), "*", Expr.bigint(2L * partitions)));
         return graph.inOrderTo(
                 "find hot keys of",
-                () -> graph.map(exchanges.gather(sample), partitions, rows -> {
+                () -> graph.map(sample, partitions, rows -> {
                     Rel counted = new Rel.Aggregate(rows, distinct, List.of(AggregateCall.of(count, "count_star")));
                     Rel withTotal = new Rel.Window(
                             counted,

@@ -13,6 +13,7 @@ import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
+import reckon.planner.estimate.Costs;
 
 /** Places joins: by broadcasting the right side, or by partitioning both, whichever is expected to take less time. */
 final class Joins {
@@ -39,7 +40,10 @@ final class Joins {
                 ? exchanges.spreadFor(unspread, unspread.count() * right.count() / PAIRS_PER_ROW_OF_WORK)
                 : unspread;
         int partitions = context.sizing()
-                .partitions(Math.max(left.count() + right.count(), rows), graph.bytes(left) + graph.bytes(right));
+                .partitions(
+                        Math.max(
+                                context.sizing().hedged(left) + context.sizing().hedged(right), rows),
+                        graph.bytes(left) + graph.bytes(right));
         if (keys.isEmpty()) {
             return canBroadcast
                     ? broadcast(join, left, right, rows)
@@ -49,10 +53,24 @@ final class Joins {
             return inOneTask(join, left, right, rows, "its inputs are small");
         }
         Partitioning partitioning = partitioning(join, keys, left, right, partitions);
-        if (canBroadcast
-                && context.allows(Rule.BROADCAST_JOINS)
-                && context.sizing().fitsEveryTask(graph.bytes(right))
-                && broadcastSeconds(left, right, rows) <= seconds(partitioning, join, left, right, rows)) {
+        double broadcastSeconds = canBroadcast
+                        && context.allows(Rule.BROADCAST_JOINS)
+                        && context.sizing().fitsEveryTask(graph.bytes(right))
+                ? broadcastSeconds(left, right, rows)
+                : Double.POSITIVE_INFINITY;
+        Optional<List<Rel.JoinKey>> ranged = RangeJoin.keys(left, keys)
+                .filter(_ -> canBroadcast
+                        && !needsWitnesses(join)
+                        && context.options().enabled(Rule.REUSE_PARTITIONING));
+        if (ranged.isPresent() && rangeSeconds(left, right, rows) < broadcastSeconds) {
+            Rel aligned = RangeJoin.align(
+                            context, left.only().layout(), right, Lists.map(ranged.get(), Rel.JoinKey::right))
+                    .handle();
+            return new Placed(
+                    graph.map(left, rows, part -> over(join, part, aligned)),
+                    "its right side follows the ranges of the left");
+        }
+        if (broadcastSeconds <= seconds(partitioning, join, left, right, rows)) {
             return broadcast(join, left, right, rows);
         }
         if (partitioning.hotSide() != null) {
@@ -121,18 +139,17 @@ final class Joins {
                 || !context.grouping().isGrouped(side, Lists.map(keys, column))) {
             return Optional.empty();
         }
-        return Optional.of(Lists.map(
-                side.only().layout().keys(),
-                hashed -> keys.stream()
-                        .filter(key -> hashed.contains(column.apply(key)))
-                        .findFirst()
-                        .orElseThrow()));
+        return side.only().layout().matching(keys, column);
     }
 
     /** A worker builds on a broadcast once, for all of its tasks. */
     private double broadcastSeconds(Rows left, Rows right, double rows) {
         double build = right.count() * Costs.BUILD_ROW_SECONDS + graph.bytes(right) / Costs.CODEC_BYTES_PER_SECOND;
         return exchanges.broadcastSeconds(right, left.tasks()) + build + probeSeconds(left, rows, left.tasks());
+    }
+
+    private double rangeSeconds(Rows left, Rows right, double rows) {
+        return Costs.EXTRA_STAGE_SECONDS + moveSeconds(right, left.tasks()) + probeSeconds(left, rows, left.tasks());
     }
 
     private double seconds(Partitioning partitioning, Rel.Join join, Rows left, Rows right, double rows) {
@@ -147,8 +164,8 @@ final class Joins {
             int moves = context.grouping().isUsefulLater(left, join) ? 2 : 1;
             seconds += moves * (moveSeconds(left, partitions) + Costs.STAGE_SECONDS);
         }
-        // Finding the hot keys holds the rows back for a sample, and leaves the result partitioned on nothing.
-        return partitioning.hotSide() == null ? seconds : seconds * 2;
+        // To part the hot keys from the rest, the rows are sampled, held back and then read twice.
+        return partitioning.hotSide() == null ? seconds : seconds * 3 + 2 * Costs.EXTRA_STAGE_SECONDS;
     }
 
     private double probeSeconds(Rows left, double rows, int tasks) {

@@ -1,8 +1,11 @@
 package reckon.planner.stage;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Rel;
@@ -11,18 +14,34 @@ import reckon.plan.Rel;
  * How a node's rows lie over its tasks.
  *
  * @param origin the id of the scan or exchange that put them there
- * @param keys if they are hashed: for each hashed key, in order, the columns that hold its value
+ * @param keys for each key that they are partitioned by, in order, the columns that hold its value
+ * @param cuts null if they are hashed; else they are in ranges, and these are the cuts, which start with the keys
  */
-record Layout(int origin, int tasks, List<List<Column>> keys) {
+record Layout(
+        int origin,
+        int tasks,
+        List<List<Column>> keys,
+        @Nullable Rows cuts) {
     static Layout scattered(int origin, int tasks) {
-        return new Layout(origin, tasks, List.of());
+        return new Layout(origin, tasks, List.of(), null);
     }
 
     /** Whether rows that are equal on these columns are in one task. */
     boolean keepsTogether(List<Column> columns) {
         return tasks == 1
                 || (!keys.isEmpty()
+                        && cuts == null
                         && keys.stream().allMatch(key -> key.stream().anyMatch(columns::contains)));
+    }
+
+    /** For each of its keys in order, a key of a join that has it on the given side. */
+    Optional<List<Rel.JoinKey>> matching(List<Rel.JoinKey> joinKeys, Function<Rel.JoinKey, Column> side) {
+        List<Rel.JoinKey> found = keys.stream()
+                .flatMap(key -> joinKeys.stream()
+                        .filter(pair -> key.contains(side.apply(pair)))
+                        .limit(1))
+                .toList();
+        return !keys.isEmpty() && found.size() == keys.size() ? Optional.of(found) : Optional.empty();
     }
 
     /** The layout after an operator whose first input has this one. */
@@ -43,7 +62,9 @@ record Layout(int origin, int tasks, List<List<Column>> keys) {
 
     private Layout mapKeys(UnaryOperator<List<Column>> map) {
         List<List<Column>> mapped = Lists.map(keys, map);
-        return mapped.stream().anyMatch(List::isEmpty) ? scattered(origin, tasks) : new Layout(origin, tasks, mapped);
+        return mapped.stream().anyMatch(List::isEmpty)
+                ? scattered(origin, tasks)
+                : new Layout(origin, tasks, mapped, cuts);
     }
 
     private static List<Column> copies(Rel.Project project, List<Column> key) {
@@ -76,6 +97,6 @@ record Layout(int origin, int tasks, List<List<Column>> keys) {
                         .mapToObj(union.columns()::get)
                         .toList())
                 .toList();
-        return new Layout(origin, tasks, common).mapKeys(key -> key);
+        return new Layout(origin, tasks, common, cuts).mapKeys(key -> key);
     }
 }

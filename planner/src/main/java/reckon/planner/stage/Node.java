@@ -29,6 +29,7 @@ final class Node {
     private final List<Node> inputs;
     private final Layout layout;
     private final double rows;
+    private final double unfilteredRows;
     private final Rel handle;
 
     Node(int id, Purpose purpose, Work work, List<Node> inputs, Layout layout, double rows) {
@@ -38,10 +39,22 @@ final class Node {
         this.inputs = inputs;
         this.layout = layout;
         this.rows = rows;
+        unfilteredRows = Math.max(rows, unfiltered(work, inputs, rows));
         List<Column> columns = work instanceof Work.Operator(Rel operator)
                 ? operator.columns()
                 : inputs.getFirst().columns();
         handle = new Rel.Read(Integer.toString(id), columns, columns);
+    }
+
+    private static double unfiltered(Work work, List<Node> inputs, double rows) {
+        return switch (work) {
+            case Work.Exchange _, Work.Operator(Rel.Union _) ->
+                inputs.stream().mapToDouble(Node::unfilteredRows).sum();
+            case Work.Operator(Rel.Aggregate _), Work.Operator(Rel.Limit _), Work.Operator(Rel.Sample _) -> rows;
+            case Work.Operator(Rel.Dedup _) ->
+                rows * inputs.getFirst().unfilteredRows() / inputs.getFirst().rows();
+            case Work.Operator _ -> inputs.isEmpty() ? rows : inputs.getFirst().unfilteredRows();
+        };
     }
 
     /** Above those of its inputs. */
@@ -72,6 +85,11 @@ final class Node {
     /** The estimate, over all tasks. */
     double rows() {
         return rows;
+    }
+
+    /** The estimate if no filter or join had dropped a row. */
+    double unfilteredRows() {
+        return unfilteredRows;
     }
 
     /** Stands for this node in an operator that is given to {@link Graph#add}. */

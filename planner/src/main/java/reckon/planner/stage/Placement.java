@@ -20,11 +20,13 @@ import reckon.plan.Source;
 import reckon.plan.Stage;
 import reckon.plan.Type;
 import reckon.planner.Planned;
+import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
 
 /** Walks a pipeline once, and decides where each operator runs. */
 final class Placement {
     private final Pipeline pipeline;
+    private final StepNames names;
     private final Context context;
     private final Graph graph;
     private final Exchanges exchanges;
@@ -34,7 +36,8 @@ final class Placement {
     private final Set<Rel> numberedWindows = Collections.newSetFromMap(new IdentityHashMap<>());
     private final List<Planned.Operator> operators = new ArrayList<>();
 
-    Placement(Pipeline pipeline, Context context) {
+    Placement(Pipeline pipeline, StepNames names, Context context) {
+        this.names = names;
         this.pipeline = pipeline;
         this.context = context;
         graph = context.graph();
@@ -46,8 +49,8 @@ final class Placement {
     /** Fills the graph, and returns what became of each operator. */
     List<Planned.Operator> run() {
         for (Pipeline.Step step : neededSteps()) {
-            graph.enter(step.name());
             Rows rows = place(step.name(), step.body());
+            graph.enter(step.name());
             steps.put(step.name(), rows);
             List<Column> columns = step.body().columns();
             switch (step.role()) {
@@ -75,11 +78,13 @@ final class Placement {
         return needed.reversed();
     }
 
-    private Rows place(String step, Rel operator) {
+    private Rows place(String outerStep, Rel operator) {
+        String step = names.of(operator, outerStep);
         if (operator instanceof Rel.Numbering numbering) {
             windowUnder(numbering).ifPresent(numberedWindows::add);
         }
         List<Rows> inputs = Lists.map(operator.inputs(), input -> place(step, input));
+        graph.enter(step);
         graph.measure(operator);
         Placed placed = placeOver(operator, inputs);
         boolean choice = Operands.makesChoice(operator);

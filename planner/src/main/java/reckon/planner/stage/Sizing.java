@@ -47,6 +47,18 @@ final class Sizing {
         return (int) Math.min(MOST_TASKS, forMemory < slots ? forMemory : Math.ceil(forMemory / slots) * slots);
     }
 
+    /**
+     * The count to size by. Too many tasks waste milliseconds and too few waste minutes, so where filters and joins are
+     * expected to drop most rows, this goes half of the way back to all of them, on a log scale.
+     */
+    double hedged(Rows rows) {
+        return options.rowsPerTask() > 0
+                ? rows.count()
+                : rows.parts().stream()
+                        .mapToDouble(part -> Math.sqrt(part.rows() * part.unfilteredRows()))
+                        .sum();
+    }
+
     int scanTasks(double rows, double seconds) {
         return options.rowsPerTask() > 0
                 ? forced(rows)

@@ -3,11 +3,11 @@ package reckon.planner.stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import reckon.plan.Source;
 import reckon.plan.Split;
+import reckon.planner.estimate.Costs;
 
 /**
  * Bundles the pieces of a source's files into tasks of even size. Files go into one task only if they have the same
@@ -37,8 +37,9 @@ final class SplitBundler {
                 .boxed()
                 .toList();
         List<List<Split>> bundles = new ArrayList<>();
-        for (List<Integer> group :
-                Lists.grouped(readable, file -> Set.copyOf(files.get(file).holders()))) {
+        for (List<Integer> group : Lists.grouped(
+                readable,
+                file -> files.get(file).holders().stream().sorted().distinct().toList())) {
             bundles.addAll(cut(group, taskSeconds));
         }
         return bundles.isEmpty() ? List.of(List.of()) : bundles;

@@ -24,9 +24,6 @@ import reckon.plan.WindowCall;
  * arithmetic.
  */
 final class SpreadWindow {
-    /** The size of a range then varies by about a tenth. */
-    private static final double SAMPLES_PER_RANGE = 100;
-
     private final Context context;
     private final Graph graph;
     private final Exchanges exchanges;
@@ -63,7 +60,7 @@ final class SpreadWindow {
         Rows cuts = cuts(tagged);
         Rows routed = graph.inOrderTo("route", () -> route(tagged, cuts));
         Optional<Expr> rim = formulas.neighbours().isEmpty() ? Optional.empty() : Optional.of(formulas.onRim());
-        Rows local = graph.map(exchanges.direct(routed, range, ranges), this::onPieces);
+        Rows local = graph.map(Rows.of(graph.exchangeByRange(routed, range, ranges, keys(), cuts)), this::onPieces);
         List<Rows> fromOthers = new ArrayList<>();
         Rows joined = local;
         if (!formulas.summaries().isEmpty()) {
@@ -82,13 +79,11 @@ final class SpreadWindow {
     /** The first row of every tile of the sample but the first, as the columns of the full order under new ids. */
     private Rows cuts(Rows input) {
         List<Column> columns = Operands.sorted(fullOrder);
-        double samples = Math.min(input.count(), SAMPLES_PER_RANGE * ranges);
-        Rows sample =
-                graph.map(input, samples, rows -> new Rel.Sample(Build.keep(rows, columns), samples / input.count()));
+        Rows sample = context.sample(input, columns, ranges);
         Column tile = graph.column("tile", Type.BIGINT);
         return graph.inOrderTo(
                 "cut",
-                () -> graph.map(exchanges.gather(sample), ranges, rows -> {
+                () -> graph.map(sample, ranges, rows -> {
                     Rel tiled = new Rel.Window(
                             rows,
                             List.of(),

@@ -13,14 +13,14 @@ import reckon.planner.rewrite.Rewritten;
 public final class StagePlanner {
     private StagePlanner() {}
 
-    public static Planned plan(Rewritten rewritten, Statistics statistics, PlanOptions options) {
+    public static Planned plan(Pipeline written, Rewritten rewritten, Statistics statistics, PlanOptions options) {
         Pipeline pipeline = rewritten.pipeline();
         Context context = Context.of(pipeline, new Estimator(pipeline, statistics), options);
-        List<Planned.Operator> operators = new Placement(pipeline, context).run();
+        List<Planned.Operator> operators = new Placement(pipeline, new StepNames(written, pipeline), context).run();
 
         Graph graph = context.graph();
         Needs needs = new Needs(graph);
-        StageWriter written = new StageWriter(
+        StageWriter writer = new StageWriter(
                 graph,
                 needs,
                 new StageSummary(graph, pipeline.sources(), options.cluster()),
@@ -29,14 +29,14 @@ public final class StagePlanner {
                 graph.agreed(),
                 agreed -> agreed.nodes().stream()
                         .filter(needs::isLive)
-                        .map(node -> new StagePlan.Agreement(agreed.name(), written.stageOf(node), agreed.choice()))
+                        .map(node -> new StagePlan.Agreement(agreed.name(), writer.stageOf(node), agreed.choice()))
                         .distinct()
                         .toList());
         StagePlan unpriced = new StagePlan(
                 pipeline.sources(),
-                written.stages(),
-                written.edges(),
-                Rounds.of(agreements, written.stages(), written.edges(), options),
+                writer.stages(),
+                writer.edges(),
+                Rounds.of(agreements, writer.stages(), writer.edges(), options),
                 tables(pipeline));
 
         List<EdgePrices.Price> prices = EdgePrices.of(unpriced, options);

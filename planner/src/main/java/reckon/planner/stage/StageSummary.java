@@ -13,6 +13,7 @@ import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
 import reckon.planner.PlanOptions;
+import reckon.planner.estimate.Costs;
 
 /** A stage's name, and the estimated time of one of its tasks. */
 final class StageSummary {
@@ -80,11 +81,13 @@ final class StageSummary {
             seconds += copies * (double) edge.bytes() / Costs.CODEC_BYTES_PER_SECOND;
         }
         for (Edge edge : sent) {
-            double wire = Costs.wireBytes(edge.routing(), (double) edge.bytes(), cluster.workers(), cluster);
+            double bytes = (double) edge.bytes();
+            double sending = edge.routing() instanceof Edge.Routing.Broadcast
+                    ? Costs.broadcastSeconds(bytes, tasks, cluster.workers(), cluster)
+                            * Math.min(tasks, cluster.slots())
+                    : Costs.wireBytes(edge.routing(), bytes, edge.partitions(), cluster) / Costs.WIRE_BYTES_PER_SECOND;
             int blocks = edge.routing() instanceof Edge.Routing.Forward ? 1 : edge.partitions();
-            seconds += (double) edge.bytes() / Costs.CODEC_BYTES_PER_SECOND
-                    + wire / Costs.WIRE_BYTES_PER_SECOND
-                    + Costs.BLOCK_SECONDS * blocks * tasks;
+            seconds += bytes / Costs.CODEC_BYTES_PER_SECOND + sending + Costs.BLOCK_SECONDS * blocks * tasks;
         }
         return Costs.TASK_SECONDS + seconds / tasks;
     }

@@ -5,6 +5,7 @@ import reckon.plan.Edge;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
+import reckon.planner.estimate.Costs;
 
 /** When each stage of a plan is expected to end if nothing fails, and how many waits lie on the way. */
 final class Timeline {

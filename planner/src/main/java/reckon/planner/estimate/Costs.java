@@ -1,4 +1,4 @@
-package reckon.planner.stage;
+package reckon.planner.estimate;
 
 import java.util.List;
 import reckon.plan.Column;
@@ -18,18 +18,27 @@ public final class Costs {
     public static final double CODEC_BYTES_PER_SECOND = 1.5e9;
 
     public static final double DISK_BYTES_PER_SECOND = 300e6;
-    static final double TASK_SECONDS = 0.003;
-    static final double BLOCK_SECONDS = 5e-6;
+    public static final double TASK_SECONDS = 0.003;
+    public static final double BLOCK_SECONDS = 5e-6;
 
     /** From the end of a stage's last task to the start of its readers. */
     public static final double STAGE_SECONDS = 0.01;
 
-    static final double ROUND_SECONDS = 0.005;
+    /** What a stage that could be avoided is charged: it is one more wait for the slowest of many workers. */
+    public static final double EXTRA_STAGE_SECONDS = 0.1;
+
+    public static final double ROUND_SECONDS = 0.005;
     public static final double FILE_OPEN_SECONDS = 0.0003;
-    static final double FILE_WRITE_SECONDS = 0.005;
+    public static final double FILE_WRITE_SECONDS = 0.005;
     public static final double BUILD_ROW_SECONDS = 60e-9;
-    static final double PROBE_ROW_SECONDS = 25e-9;
-    static final double WRITE_ROW_SECONDS = 300e-9;
+    public static final double PROBE_ROW_SECONDS = 25e-9;
+    public static final double WRITE_ROW_SECONDS = 300e-9;
+
+    /** Pages pack integers and keep dictionaries. On the settlement job they are a fifth to a third of the plain size. */
+    public static final double PACKED_SHARE = 0.35;
+
+    /** A broadcast travels down a tree of workers, each of which passes it on to this many. */
+    private static final int RELAY_FAN_OUT = 8;
 
     private static final double PARQUET_BYTES_PER_SECOND = 500e6;
     private static final double CSV_BYTES_PER_SECOND = 150e6;
@@ -66,7 +75,7 @@ public final class Costs {
     }
 
     /** How long some tasks take when they share a cluster's slots. */
-    static double stageSeconds(int tasks, double taskSeconds, PlanOptions.Cluster cluster) {
+    public static double stageSeconds(int tasks, double taskSeconds, PlanOptions.Cluster cluster) {
         return STAGE_SECONDS + taskSeconds * Math.max(1, (double) tasks / cluster.slots());
     }
 
@@ -75,9 +84,18 @@ public final class Costs {
         return WIRE_BYTES_PER_SECOND * cluster.slots() / cluster.workers();
     }
 
-    /** The bytes of an edge that leave their worker. */
-    static double wireBytes(Edge.Routing routing, double bytes, int readers, PlanOptions.Cluster cluster) {
-        double elsewhere = 1 - 1.0 / cluster.workers();
+    /** From the start of a broadcast until the last worker has all of it. Each sender's block has a tree of its own. */
+    public static double broadcastSeconds(double bytes, int senders, int readers, PlanOptions.Cluster cluster) {
+        int others = Math.min(readers, cluster.workers() - 1);
+        double levels = Math.ceil(Math.log(others + 1.0) / Math.log(RELAY_FAN_OUT + 1.0));
+        double copiesInTurn = levels * Math.min(others, RELAY_FAN_OUT) / Math.min(senders, cluster.workers());
+        return Math.max(Math.min(1, others), copiesInTurn) * bytes * PACKED_SHARE / workerBytesPerSecond(cluster)
+                + BLOCK_SECONDS * senders;
+    }
+
+    /** What leaves its worker of an edge's bytes, once they are packed. */
+    public static double wireBytes(Edge.Routing routing, double bytes, int readers, PlanOptions.Cluster cluster) {
+        double elsewhere = PACKED_SHARE * (1 - 1.0 / cluster.workers());
         return switch (routing) {
             case Edge.Routing.Forward _ -> 0;
             case Edge.Routing.Hash _, Edge.Routing.Direct _ -> bytes * elsewhere;
