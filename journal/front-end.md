@@ -83,3 +83,7 @@ Java would dominate: it is under a tenth. A cache of plans was not built, since 
   examples: about 3,200 valid calls. It found what the corpus had missed. A NaN constant is written as invalid JSON. A
   BIT constant yields an empty reply, which was read as an empty plan. `alias()` gave a wrong answer. Constant maps and
   structs sent statements to one worker. Each is now translated or refused.
+- The corpus ran once through the real planner and kernel, with default tasks and with 4 rows a task. 164 of 169 equalled
+  the reference. One reads the clock, and one has a negative interval, which Parquet cannot hold. The other three were
+  faults, since mended: `fill` was given ties, which it rejects, and twice a column of bare NULLs had another type in
+  the reference.

@@ -73,7 +73,8 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
 
     private boolean needsTies(WindowCall call) {
         String function = call.function();
-        if (window.ties().isEmpty() || BY_PEERS.contains(function)) {
+        // fill interpolates over its one sort key, and accepts no other.
+        if (window.ties().isEmpty() || BY_PEERS.contains(function) || function.equals("fill")) {
             return false;
         }
         boolean exactSum = SUMS.contains(function)

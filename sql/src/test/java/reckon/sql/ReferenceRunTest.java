@@ -65,10 +65,10 @@ class ReferenceRunTest {
     void theComparisonSeesEveryKindOfDifference() {
         Path expected = run("expected", """
                 CREATE TABLE gone AS SELECT 1 AS a; CREATE TABLE retyped AS SELECT 1 AS a;
-                CREATE TABLE repeats(a) AS VALUES (1), (1), (NULL); CREATE TABLE same AS SELECT NULL::DATE AS a""");
+                CREATE TABLE repeats(a) AS VALUES (1), (1), (NULL); CREATE TABLE same AS SELECT NULL AS a""");
         Path actual = run("actual", """
                 CREATE TABLE retyped AS SELECT 1::BIGINT AS a;
-                CREATE TABLE repeats(a) AS VALUES (1), (NULL), (NULL); CREATE TABLE same AS SELECT NULL::DATE AS a""");
+                CREATE TABLE repeats(a) AS VALUES (1), (NULL), (NULL); CREATE TABLE same AS SELECT NULL::INTEGER AS a""");
         assertThat(OutputComparison.of(expected, actual).differences())
                 .containsExactly(
                         "gone: on one side only",

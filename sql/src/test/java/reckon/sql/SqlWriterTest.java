@@ -118,6 +118,15 @@ class SqlWriterTest {
     }
 
     @Test
+    void fillGetsNoTies() {
+        Rel known = new Rel.Filter(
+                LEFT, new Expr.Compare(Expr.Comparison.GREATER, A.ref(), new Expr.Literal(Type.INTEGER, "1")));
+        WindowCall fill = WindowCall.of(new Column(10, "filled", Type.INTEGER), "fill", B.ref());
+        assertThat(rows(new Rel.Window(known, List.of(), List.of(SortKey.ascending(A)), List.of(B), List.of(fill))))
+                .containsExactly("(2, NULL, 4)", "(4, 4, 4)");
+    }
+
+    @Test
     void tiesDecideADedupAndALimit() {
         assertThat(rows(new Rel.Dedup(LEFT, List.of(A), List.of(), List.of(B))))
                 .containsExactly("(1, 1)", "(2, NULL)", "(4, 4)", "(NULL, 4)");
