@@ -1,11 +1,12 @@
-# Sourced by the other scripts: sets JAVA_HOME to a JDK 25 or later, or says how to get one.
+# Sourced by the other scripts: sets JAVA_HOME and JDK_RELEASE to a JDK 25 or later, or says how to get one.
 # shellcheck shell=bash
 
 is_jdk_25() {
   local line
   [[ -x $1/bin/java && -r $1/release ]] || return 1
   while read -r line; do
-    if [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]]; then
+    if [[ $line =~ ^JAVA_VERSION=\"([0-9]+)([^\"]*) ]]; then
+      JDK_RELEASE=${BASH_REMATCH[1]}${BASH_REMATCH[2]}
       ((BASH_REMATCH[1] >= 25))
       return
     fi
@@ -30,4 +31,4 @@ find_jdk() {
 }
 
 find_jdk
-export JAVA_HOME
+export JAVA_HOME JDK_RELEASE

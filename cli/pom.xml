@@ -31,6 +31,7 @@
     </dependency>
   </dependencies>
   <build>
+    <finalName>reckon-cli</finalName>
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -39,10 +39,5 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <version>2.0.86.Final</version>
     </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
-    </dependency>
   </dependencies>
 </project>

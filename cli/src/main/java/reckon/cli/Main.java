@@ -46,7 +46,8 @@ public final class Main {
             ReferenceCommand.class,
             CompareCommand.class,
             GenerateCommand.class,
-            BenchCommand.class);
+            BenchCommand.class,
+            RehearseCommand.class);
 
     @Option(
             names = {"-h", "--help"},
@@ -61,6 +62,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        System.exit(execute(arguments));
+    }
+
+    static int execute(String[] arguments) {
         CommandLine line = new CommandLine(new Main());
         // Reading every command's options would cost each call a tenth of a second.
         List<Class<?>> named = COMMANDS.stream()
@@ -80,7 +85,7 @@ public final class Main {
                     return report(USAGE, wrong.getMessage() + " (see `" + help + "`)", json);
                 })
                 .setExecutionExceptionHandler((failure, _, _) -> report(failure, json));
-        System.exit(line.execute(arguments));
+        return line.execute(arguments);
     }
 
     private static int report(Exception failure, boolean json) {

@@ -31,7 +31,7 @@ public record Layout(int format, List<String> coordinators, Size size) {
         }
     }
 
-    static Layout onFreePorts(Size size) throws IOException {
+    public static Layout onFreePorts(Size size) throws IOException {
         int ports = COORDINATORS * Ports.COUNT;
         for (int attempt = 0; attempt < 100; attempt++) {
             int first = LOWEST_PORT + ports * ThreadLocalRandom.current().nextInt((HIGHEST_PORT - LOWEST_PORT) / ports);

@@ -48,6 +48,7 @@ final class Admission {
         Warehouse.checkKey(key);
         long deadlineMillis = deadlineMillis(request);
         publisher.requireInStep();
+        services.warehouse().checkPlaceOf(key);
         StagePlan plan = services.planning()
                 .with(request, submitted, scheduler, Planning::plan)
                 .plan();
@@ -75,9 +76,7 @@ final class Admission {
     }
 
     private Run record(String key, PipelineRequest request, Instant submitted, long deadlineMillis, StagePlan plan) {
-        byte[] admitted = new AdmittedPlan(
-                        request.sql(), request.variables(), request.input(), request.timeZone(), plan)
-                .encode();
+        byte[] admitted = AdmittedPlan.of(request, plan).encode();
         Command admit = new Command.Admit(
                 key,
                 digest(request, plan),

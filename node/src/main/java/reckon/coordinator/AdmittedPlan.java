@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import reckon.api.PipelineRequest;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -17,6 +18,10 @@ import tools.jackson.core.JacksonException;
 record AdmittedPlan(String sql, SortedMap<String, String> variables, String input, String timeZone, StagePlan stages) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
     private static final int FORMAT = 1;
+
+    static AdmittedPlan of(PipelineRequest request, StagePlan stages) {
+        return new AdmittedPlan(request.sql(), request.variables(), request.input(), request.timeZone(), stages);
+    }
 
     byte[] encode() {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -34,7 +35,8 @@ import reckon.schedule.WorkerView;
  *
  * @param leadership throws unless this coordinator leads
  */
-record CoordinatorApi(CoordinatorConfig config, Services services, Supplier<Leadership> leadership) {
+record CoordinatorApi(
+        CoordinatorConfig config, Services services, Supplier<Leadership> leadership, BooleanSupplier warmingUp) {
     private static final int LISTED_RUNS = 1000;
 
     private record Output(String key, String output, SortedMap<String, List<String>> tables) {}
@@ -78,7 +80,9 @@ record CoordinatorApi(CoordinatorConfig config, Services services, Supplier<Lead
                 config.address().toString(),
                 ProcessHandle.current().pid(),
                 config.folder().toString(),
-                standing.phase() == Standing.Phase.VOTING ? null : standing.detail());
+                standing.phase() != Standing.Phase.VOTING
+                        ? standing.detail()
+                        : warmingUp.getAsBoolean() ? "warming up" : null);
     }
 
     private ClusterStatus status(Leadership leader) {

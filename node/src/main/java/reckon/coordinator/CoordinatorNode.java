@@ -59,12 +59,26 @@ public final class CoordinatorNode implements AutoCloseable {
                 planning,
                 changes);
         started.complete(services);
+        Thread rehearsal =
+                Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(scratch.resolve("rehearsal")));
         transport.start();
         api = new ApiServer(
                 config.address(),
                 config.credentials(),
-                new CoordinatorApi(config, services, () -> leadership.orElseThrow(majority::notLeader)).routes());
+                new CoordinatorApi(
+                                config, services, () -> leadership.orElseThrow(majority::notLeader), rehearsal::isAlive)
+                        .routes());
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
+    }
+
+    private static void rehearse(Path folder) {
+        try {
+            Rehearsal.plan(folder);
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The first plan will be slow, since the rehearsal failed", e);
+        } finally {
+            FileUtils.deleteQuietly(folder.toFile());
+        }
     }
 
     @Override

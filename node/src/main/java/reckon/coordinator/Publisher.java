@@ -6,8 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,15 +22,17 @@ import reckon.warehouse.Warehouse;
 final class Publisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
     private static final Duration RETRY = Duration.ofMillis(250);
-    private static final Duration COLLECTION = Duration.ofSeconds(5);
+    private static final Duration COLLECTION = Duration.ofSeconds(2);
     /** Another coordinator may reach a warehouse that this one cannot. */
     private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(15);
 
     private final Majority majority;
     private final Warehouse warehouse;
     private final Changes changes;
-    private final ScheduledExecutorService thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("publisher").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledExecutorService thread = Threads.single("publisher");
+    /** Listing a store can take seconds, which no publication should wait for. */
+    private final ScheduledExecutorService collector = Threads.single("collector");
+
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
     private volatile @Nullable List<Receipt> unknownRuns;
     private volatile @Nullable String trouble;
@@ -46,14 +46,13 @@ final class Publisher implements AutoCloseable {
 
     void start() {
         var _ = thread.scheduleWithFixedDelay(this::work, 0, RETRY.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = thread.scheduleWithFixedDelay(
+        var _ = collector.scheduleWithFixedDelay(
                 this::collect, COLLECTION.toMillis(), COLLECTION.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** To be called when a run has been decided. */
+    /** To be called when a run may have been committed. */
     void wake() {
         thread.execute(this::work);
-        thread.execute(this::collect);
     }
 
     /** Whether the ledger is known to hold every run that the warehouse does. Until then no run may start. */
@@ -105,11 +104,13 @@ final class Publisher implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdown();
+        collector.shutdown();
     }
 
     private void work() {
         try {
             if (unknownRuns == null) {
+                warehouse.checkWritable();
                 unknownRuns = findUnknownRuns();
                 changes.signal();
             }

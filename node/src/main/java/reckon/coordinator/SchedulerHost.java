@@ -10,8 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,8 +39,7 @@ final class SchedulerHost implements AutoCloseable {
     /** A running run, as of one moment. */
     record Progress(RunView view, RunStatus.Figures figures) {}
 
-    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("scheduler").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final ScheduledExecutorService thread = Threads.single("scheduler");
     private final long clockOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
     private final Map<String, ActiveRun> active = new LinkedHashMap<>();
     private final Set<String> failing = new HashSet<>();

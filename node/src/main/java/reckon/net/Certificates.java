@@ -1,40 +1,30 @@
 package reckon.net;
 
 import java.io.IOException;
-import java.io.StringWriter;
-import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PublicKey;
+import java.security.KeyStore;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Date;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.ContentSigner;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemWriter;
+import org.apache.commons.io.FileUtils;
 
-/** Makes a cluster's secrets. The authority's key is thrown away, so it vouches for this one certificate alone. */
+/**
+ * Makes a cluster's secrets with the JDK's keytool. The authority's key is thrown away, so it vouches for this one
+ * certificate alone.
+ */
 public final class Certificates {
-    private static final X500Name AUTHORITY = new X500Name("CN=reckon authority");
-    private static final Duration VALIDITY = Duration.ofDays(3650);
+    /** The store exists only for a moment, in a private folder. */
+    private static final String STORE_PASSWORD = "temporary";
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private Certificates() {}
@@ -45,56 +35,84 @@ public final class Certificates {
      * @param hosts the names under which curl and browsers will reach the coordinators
      */
     public static Credentials create(Path folder, List<String> hosts) throws IOException {
-        Path parent = Files.createDirectories(folder.toAbsolutePath().getParent());
-        Path draft = Files.createTempDirectory(parent, ".credentials");
+        Path draft = Files.createTempDirectory(
+                Files.createDirectories(folder.toAbsolutePath().getParent()), ".credentials");
         try {
-            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-            generator.initialize(256);
-            KeyPair authority = generator.generateKeyPair();
-            KeyPair node = generator.generateKeyPair();
-            ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authority.getPrivate());
-            X509v3CertificateBuilder root = certificate(AUTHORITY, authority.getPublic())
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
-            X509v3CertificateBuilder leaf = certificate(new X500Name("CN=reckon"), node.getPublic())
-                    .addExtension(Extension.subjectAlternativeName, false, names(hosts));
-            writePem(draft.resolve("ca.pem"), "CERTIFICATE", root.build(signer).getEncoded());
+            Path file = draft.resolve("keys.p12");
+            generateKey(
+                    file,
+                    "-alias",
+                    "authority",
+                    "-dname",
+                    "CN=reckon authority",
+                    "-ext",
+                    "bc:c",
+                    "-ext",
+                    "ku:c=keyCertSign");
+            generateKey(
+                    file,
+                    "-alias",
+                    "node",
+                    "-dname",
+                    "CN=reckon",
+                    "-signer",
+                    "authority",
+                    "-ext",
+                    "san=" + names(hosts));
+            KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
+            Files.delete(file);
             writePem(
-                    draft.resolve("node.pem"), "CERTIFICATE", leaf.build(signer).getEncoded());
-            writePem(draft.resolve("node.key"), "PRIVATE KEY", node.getPrivate().getEncoded());
-        } catch (GeneralSecurityException | OperatorCreationException e) {
+                    draft.resolve("ca.pem"),
+                    "CERTIFICATE",
+                    store.getCertificate("authority").getEncoded());
+            writePem(
+                    draft.resolve("node.pem"),
+                    "CERTIFICATE",
+                    store.getCertificate("node").getEncoded());
+            writePem(
+                    draft.resolve("node.key"),
+                    "PRIVATE KEY",
+                    store.getKey("node", STORE_PASSWORD.toCharArray()).getEncoded());
+            byte[] token = new byte[24];
+            RANDOM.nextBytes(token);
+            write(draft.resolve("token"), HexFormat.of().formatHex(token) + "\n");
+            Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
+            return new Credentials(folder);
+        } catch (GeneralSecurityException e) {
             throw new IOException("cannot make certificates", e);
+        } finally {
+            FileUtils.deleteQuietly(draft.toFile());
         }
-        byte[] token = new byte[24];
-        RANDOM.nextBytes(token);
-        Files.writeString(draft.resolve("token"), HexFormat.of().formatHex(token) + "\n");
-        Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
-        return new Credentials(folder);
     }
 
-    private static X509v3CertificateBuilder certificate(X500Name subject, PublicKey key) {
-        Instant start = Instant.now().minus(Duration.ofDays(1));
-        return new JcaX509v3CertificateBuilder(
-                AUTHORITY,
-                new BigInteger(120, RANDOM),
-                Date.from(start),
-                Date.from(start.plus(VALIDITY)),
-                subject,
-                key);
+    private static void generateKey(Path store, String... options) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        command.addAll(List.of(
+                "-J-XX:TieredStopAtLevel=1 -genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 3650"
+                        .split(" ")));
+        command.addAll(List.of("-keystore", store.toString(), "-storepass", STORE_PASSWORD));
+        command.addAll(List.of(options));
+        Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String said = new String(keytool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (keytool.onExit().join().exitValue() != 0) {
+            throw new IOException("cannot make certificates: " + said.strip());
+        }
     }
 
-    private static GeneralNames names(List<String> hosts) {
-        return new GeneralNames(Stream.concat(Stream.of("reckon", "localhost", "127.0.0.1"), hosts.stream())
+    private static String names(List<String> hosts) {
+        return Stream.concat(Stream.of("reckon", "localhost", "127.0.0.1"), hosts.stream())
                 .distinct()
-                .map(host ->
-                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
-                .toArray(GeneralName[]::new));
+                .map(host -> (host.matches("[0-9.]+|.*:.*") ? "ip:" : "dns:") + host)
+                .collect(Collectors.joining(","));
     }
 
     private static void writePem(Path file, String type, byte[] content) throws IOException {
-        StringWriter text = new StringWriter();
-        try (PemWriter writer = new PemWriter(text)) {
-            writer.writeObject(new PemObject(type, content));
-        }
-        Files.writeString(file, text.toString());
+        String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
+        write(file, "-----BEGIN " + type + "-----\n" + lines + "\n-----END " + type + "-----\n");
+    }
+
+    private static void write(Path file, String text) throws IOException {
+        Files.writeString(file, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     }
 }

@@ -1,0 +1,84 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import picocli.CommandLine.Command;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.CoordinatorConfig;
+import reckon.coordinator.CoordinatorNode;
+import reckon.coordinator.Ports;
+import reckon.coordinator.Rehearsal;
+import reckon.local.Layout;
+import reckon.local.TemporaryCluster;
+import reckon.net.Address;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.site.SiteMessage;
+import reckon.site.SiteService;
+import reckon.worker.WorkerNode;
+
+/** The launcher records this once for each build, as the JVM's ahead-of-time cache. */
+@Command(name = "rehearse", hidden = true, description = "Plays coordinator, workers and client in one process.")
+final class RehearseCommand implements Callable<Integer> {
+    private static final int ROWS_PER_FILE = 100_000;
+
+    @Override
+    public Integer call() throws IOException {
+        Path folder = Files.createTempDirectory(TemporaryCluster.usualParent(), "reckon-")
+                .toRealPath();
+        try {
+            Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
+            Address address = Address.parse(Layout.onFreePorts(Layout.Size.forThisMachine())
+                    .coordinators()
+                    .getFirst());
+            CoordinatorConfig config = new CoordinatorConfig(
+                    "alone", folder.resolve("coordinator"), new TreeMap<>(Map.of("alone", address)), credentials);
+            CoordinatorNode.initialize(config);
+            try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
+                    var _ = worker("one", folder, address, credentials);
+                    var _ = worker("two", folder, address, credentials)) {
+                return playClient(
+                        folder,
+                        List.of(
+                                "--cluster",
+                                address.toString(),
+                                "--credentials",
+                                credentials.folder().toString(),
+                                "--json"));
+            }
+        } finally {
+            FileUtils.deleteQuietly(folder.toFile());
+        }
+    }
+
+    private static WorkerNode worker(String id, Path folder, Address coordinator, Credentials credentials)
+            throws IOException {
+        List<String> coordinators = List.of(Ports.forWorkers(coordinator).toString());
+        WorkerNode.Settings settings = new WorkerNode.Settings(
+                id, id, new Address(coordinator.host(), 0), coordinators, folder.resolve(id), 1, 600 << 20);
+        return new WorkerNode(settings, credentials, List.of(SiteMessage.class), new SiteService()::handle);
+    }
+
+    private static int playClient(Path folder, List<String> cluster) throws IOException {
+        PipelineRequest request = Rehearsal.prepare(folder.resolve("input"), ROWS_PER_FILE);
+        String pipeline =
+                Files.writeString(folder.resolve("pipeline.sql"), request.sql()).toString();
+        List<String> planning = List.of(pipeline, "--input", request.input(), "--set", "since=2020-01-01");
+        return Stream.of(
+                        List.of(List.of("explain"), planning, cluster),
+                        List.of(List.of("run", "--key", "first"), planning, cluster),
+                        List.of(List.of("run", "--key", "second", "--again"), planning, cluster),
+                        List.of(List.of("status"), cluster))
+                .mapToInt(parts ->
+                        Main.execute(parts.stream().flatMap(List::stream).toArray(String[]::new)))
+                .max()
+                .orElseThrow();
+    }
+}
