@@ -37,9 +37,10 @@ public final class Rehearsal {
         try (Connection database = Databases.open(Databases.Settings.reading(List.of(folder)));
                 Statement statement = database.createStatement()) {
             for (int file = 0; file < FILES; file++) {
-                statement.execute("COPY (" + ROWS.replace("$file", "" + file).replace("$rows", "" + rowsPerFile) + ") TO "
-                        + Sql.literal(
-                                folder.resolve("rows-" + file + ".parquet").toString()));
+                statement.execute(
+                        "COPY (" + ROWS.replace("$file", "" + file).replace("$rows", "" + rowsPerFile) + ") TO "
+                                + Sql.literal(folder.resolve("rows-" + file + ".parquet")
+                                        .toString()));
             }
         } catch (SQLException e) {
             throw new IOException(e.getMessage(), e);
