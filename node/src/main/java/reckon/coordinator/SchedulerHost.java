@@ -234,6 +234,11 @@ final class SchedulerHost implements AutoCloseable {
             var _ = services.majority().ledger().handOver();
         }
 
+        @Override
+        public void note(String text) {
+            LOG.info("{}", text);
+        }
+
         private void with(String runId, int execution, Consumer<ActiveRun> action) {
             ActiveRun run = active.get(runId);
             if (run != null && run.execution().number() == execution && !failing.contains(runId)) {

@@ -23,6 +23,7 @@ import reckon.net.Credentials;
 import reckon.net.Lane;
 import reckon.net.Receiver;
 import reckon.net.Transport;
+import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport;
@@ -82,6 +83,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 ProcessHandle.current().pid(),
                 settings.dir().toAbsolutePath().toString());
         core = new WorkerCore(info, settings.coordinators(), nowMillis(), this);
+        // Before the first heartbeat: building codecs later would stall the thread that makes them.
+        Json.prepare(Message.class);
+        chores.execute(() -> Json.prepare(Work.class));
         transport.start();
         var _ = coreThread.scheduleWithFixedDelay(
                 () -> guarded(core::tick), 0, WorkerCore.TICK_MILLIS, TimeUnit.MILLISECONDS);

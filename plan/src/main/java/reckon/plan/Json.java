@@ -1,6 +1,11 @@
 package reckon.plan;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.TSFBuilder;
@@ -33,6 +38,25 @@ public final class Json {
                 .streamWriteConstraints(
                         StreamWriteConstraints.builder().maxNestingDepth(DEPTH).build())
                 .build();
+    }
+
+    /** Builds the binary codecs of a type and of all that it can hold, which would otherwise delay its first use. */
+    public static void prepare(Type type) {
+        prepare(type, new HashSet<>());
+    }
+
+    private static void prepare(Type type, Set<Type> seen) {
+        if (type instanceof ParameterizedType generic) {
+            Stream.of(generic.getActualTypeArguments()).forEach(argument -> prepare(argument, seen));
+        } else if (type instanceof Class<?> plain && (plain.isRecord() || plain.isSealed()) && seen.add(plain)) {
+            BINARY.readerFor(plain);
+            BINARY.writerFor(plain);
+            if (plain.isSealed()) {
+                Stream.of(plain.getPermittedSubclasses()).forEach(subclass -> prepare(subclass, seen));
+            } else {
+                Stream.of(plain.getRecordComponents()).forEach(part -> prepare(part.getGenericType(), seen));
+            }
+        }
     }
 
     private static ObjectMapper configure(MapperBuilder<?, ?> builder) {

@@ -29,4 +29,7 @@ public interface Effects {
 
     /** This leader has lost most of its workers; another may reach them. It carries on until it is deposed. */
     void handOver(String reason);
+
+    /** For the log: a worker came or went, or an attempt failed or was copied. */
+    default void note(String text) {}
 }

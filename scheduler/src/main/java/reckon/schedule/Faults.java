@@ -16,7 +16,7 @@ final class Faults {
     private static final int MOST_FAILURES_OF_A_WORKER = 3;
     private static final long SHUN_MILLIS = 10_000;
     private static final long RETRY_MILLIS = 100;
-    private static final long FOR_GOOD = Long.MAX_VALUE;
+    private static final long FULL_MILLIS = 30_000;
 
     private record Retry(Task task, long atMillis) {}
 
@@ -35,6 +35,7 @@ final class Faults {
     void failed(Attempt attempt, Report.Failed failure) {
         Task task = attempt.task;
         run.close(attempt, State.FAILED, failure.cause());
+        run.note(task + " failed on worker " + attempt.member.info.id() + ": " + failure.cause());
         switch (failure.kind()) {
             case USAGE, DATA, MEMORY -> run.fail(failure.kind(), failure.cause());
             case DISK_FULL -> {
@@ -69,7 +70,8 @@ final class Faults {
 
     void diskFull(Member member, String cause) {
         diskFullCause = "on worker " + member.info.id() + ": " + cause;
-        shun(member, FOR_GOOD, false, "its disk is full");
+        run.share(member).full = true;
+        shun(member, run.now + FULL_MILLIS, false, "its disk is full");
     }
 
     /**
@@ -86,6 +88,7 @@ final class Faults {
         run.share(source).accusers.add(consumer.info.machine());
         run.share(consumer).accused.add(source.info.machine());
         String note = "worker " + consumer.info.id() + " cannot hear worker " + source.info.id();
+        run.note(task + " moves, since " + note);
         run.cancel(attempt, State.LOST, note);
         task.barred.add(consumer);
         if (run.share(consumer).accused.size() > 1) {
@@ -109,6 +112,7 @@ final class Faults {
         share.shunnedUntilMillis = Math.max(share.shunnedUntilMillis, untilMillis);
         share.unreachable |= unreachable;
         shunned.add(member);
+        run.note("worker " + member.info.id() + " sits out, since " + why);
         List<Attempt> given = share.live.stream()
                 .filter(attempt -> unreachable || attempt.state == State.WAITING)
                 .toList();
@@ -149,7 +153,7 @@ final class Faults {
             }
         }
         long full = shunned.stream()
-                .filter(member -> member.alive && run.share(member).shunnedUntilMillis == FOR_GOOD)
+                .filter(member -> member.alive && run.share(member).full)
                 .count();
         if (full > 0 && full == run.members.aliveCount()) {
             run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
@@ -165,6 +169,7 @@ final class Faults {
         Run.Share share = run.share(member);
         shunned.remove(member);
         share.unreachable = false;
+        share.full = false;
         share.failures = 0;
         share.accusers.clear();
         share.accused.clear();
@@ -172,8 +177,12 @@ final class Faults {
         run.members.invite(member.address, run.now);
     }
 
-    /** Empty unless a disk was full. */
-    String diskFullCause() {
-        return diskFullCause;
+    /** Fails the run, and names a full disk if one may be the cause. */
+    void giveUp(String cause) {
+        if (diskFullCause.isEmpty()) {
+            run.fail(Kind.TRANSIENT, cause);
+        } else {
+            run.fail(Kind.DISK_FULL, cause + ". A disk was full " + diskFullCause);
+        }
     }
 }

@@ -45,7 +45,7 @@ final class Membership {
     private long lastAttempt;
     private long lastJoinMillis;
     private int aliveCount;
-    private int slots;
+    private int load;
 
     Membership(String self, long term, Effects effects, Listener listener) {
         this.self = self;
@@ -116,13 +116,14 @@ final class Membership {
             leave(member);
         } else {
             lastJoinMillis = now;
+            effects.note("Worker " + inventory.worker().id() + " has joined from " + member.address);
         }
         member.info = inventory.worker();
         member.runs = inventory.holdings().stream().map(Report.Holding::run).toList();
         member.alive = true;
         member.inSession = true;
         aliveCount++;
-        slots += member.info.slots();
+
         machines.computeIfAbsent(member.info.machine(), _ -> new ArrayList<>()).add(member);
         byId.put(member.info.id(), member);
         send(member, new Order.Pulse(heartbeatMillis()));
@@ -132,7 +133,7 @@ final class Membership {
     private void leave(Member member) {
         member.alive = false;
         aliveCount--;
-        slots -= member.info.slots();
+
         onMachine(member.info.machine()).remove(member);
     }
 
@@ -140,6 +141,7 @@ final class Membership {
         if (!member.alive) {
             return;
         }
+        effects.note("Lost a worker: " + cause);
         leave(member);
         invite(member, now);
         for (Member sibling : onMachine(member.info.machine())) {
@@ -182,6 +184,7 @@ final class Membership {
 
     void addLoad(Member member, int attempts, long now) {
         member.load += attempts;
+        load += attempts;
         noteLoad(member, now);
     }
 
@@ -244,8 +247,9 @@ final class Membership {
         return aliveCount;
     }
 
-    int slots() {
-        return slots;
+    /** Of all workers. */
+    int load() {
+        return load;
     }
 
     long term() {

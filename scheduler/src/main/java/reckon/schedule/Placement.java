@@ -20,6 +20,7 @@ final class Placement {
     private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
 
     private static final long MACHINE_WAIT_MILLIS = 15_000;
+    private static final long WORKER_WAIT_MILLIS = 45_000;
 
     private final Run run;
     private final Backlog backlog = new Backlog();
@@ -101,7 +102,8 @@ final class Placement {
         fresh.clear();
         for (Task task : offered) {
             Member member = task.queuedAt;
-            if (member != null && member.hasFreeSlot() && isOpenTo(member)) {
+            boolean isBetterElsewhere = member != null && member.isSlow() && task.inputBytes < Backlog.LIGHT_BYTES;
+            if (member != null && member.hasFreeSlot() && isOpenTo(member) && !isBetterElsewhere) {
                 assignIfAllowed(backlog.firstOwn(member), member);
             }
         }
@@ -225,16 +227,22 @@ final class Placement {
         return new Order.Input(edgeId, 0, asksHome ? new Order.Source(home, new int[0], new long[0]) : null);
     }
 
-    void retryParked() {
+    /** Returns a task for which there has been no worker for too long. */
+    @Nullable
+    Task retryParked() {
         for (Map.Entry<Task, Long> entry : new LinkedHashMap<>(parked).entrySet()) {
             Task task = entry.getKey();
             queue(task);
-            if (task.queuedAt == null && task.machines != null && run.now - entry.getValue() > MACHINE_WAIT_MILLIS) {
-                if (task.machines.stream().noneMatch(this::isMachineAlive)) {
-                    run.fail(Kind.TRANSIENT, whyParked(task));
-                }
+            long patienceMillis = lacksMachine(task) ? MACHINE_WAIT_MILLIS : WORKER_WAIT_MILLIS;
+            if (task.queuedAt == null && run.now - entry.getValue() > patienceMillis) {
+                return task;
             }
         }
+        return null;
+    }
+
+    private boolean lacksMachine(Task task) {
+        return task.machines != null && task.machines.stream().noneMatch(this::isMachineAlive);
     }
 
     @Nullable
@@ -243,7 +251,7 @@ final class Placement {
     }
 
     String whyParked(Task task) {
-        if (task.machines == null || task.machines.stream().anyMatch(this::isMachineAlive)) {
+        if (!lacksMachine(task)) {
             return "No worker that is in working order can run " + task;
         }
         return new InputFiles(run.request.plan(), task.stage.stage).whyUnreadable(task.index, this::isMachineAlive);

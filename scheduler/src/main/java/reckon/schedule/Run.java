@@ -32,6 +32,8 @@ final class Run {
         /** While it is shunned, its output is not used either. */
         boolean unreachable;
 
+        boolean full;
+
         int failures;
     }
 
@@ -147,6 +149,10 @@ final class Run {
         over = true;
         List.copyOf(live).forEach(attempt -> cancel(attempt, State.OVERTAKEN, "the run is over"));
         return wasGoing;
+    }
+
+    void note(String text) {
+        effects.note("Run " + request.runId() + ": " + text);
     }
 
     void fail(ReckonException.Kind kind, String cause) {

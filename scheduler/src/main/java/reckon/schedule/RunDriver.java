@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
@@ -18,7 +17,7 @@ final class RunDriver {
     private static final long TAKE_OVER_MILLIS = 700;
 
     private static final long RELAY_MILLIS = 5_000;
-    private static final long STANDSTILL_MILLIS = 60_000;
+    private static final long STANDSTILL_MILLIS = 300_000;
 
     final Run run;
     private final Placement placement;
@@ -149,7 +148,10 @@ final class RunDriver {
             return;
         }
         faults.tick();
-        placement.retryParked();
+        Task parked = placement.retryParked();
+        if (parked != null) {
+            faults.giveUp(placement.whyParked(parked));
+        }
         Task choice = lineage.choiceLostForGood();
         if (choice != null && run.stop()) {
             run.effects.restart(
@@ -158,16 +160,14 @@ final class RunDriver {
         failAtStandstill();
     }
 
+    /** The last resort, for a wait that no other deadline covers. Other runs' tasks may hold the slots for long. */
     private void failAtStandstill() {
-        if (run.live.stream().anyMatch(attempt -> !attempt.blocked)) {
+        if (run.live.stream().anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING)
+                || run.members.load()
+                        > run.live.stream().filter(attempt -> !attempt.blocked).count()) {
             movedMillis = run.now;
         } else if (run.now - movedMillis > STANDSTILL_MILLIS) {
-            String cause = "Nothing could run for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor();
-            if (faults.diskFullCause().isEmpty()) {
-                run.fail(Kind.TRANSIENT, cause);
-            } else {
-                run.fail(Kind.DISK_FULL, cause + ". A disk was full " + faults.diskFullCause());
-            }
+            faults.giveUp("Nothing ran for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor());
         }
     }
 

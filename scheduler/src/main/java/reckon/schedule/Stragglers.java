@@ -8,10 +8,17 @@ import reckon.schedule.AttemptView.State;
 final class Stragglers {
     private static final double LATE_FACTOR = 1.5;
     private static final long LATE_MARGIN_MILLIS = 300;
-    /** Until a task of the stage has finished there is only the planner's estimate, which may be far off. */
-    private static final double UNMEASURED_FACTOR = 4;
+    /**
+     * Until a task of the stage has finished, a long one more likely shows a wrong estimate than a slow worker. It is
+     * copied only in case it hangs.
+     */
+    private static final long UNMEASURED_MARGIN_MILLIS = 15_000;
 
-    private static final long UNMEASURED_MARGIN_MILLIS = 2_000;
+    private static final double UNMEASURED_FACTOR = 4;
+    /** An attempt that does not start may be behind a cancelled one that hangs, or on a crawling link. */
+    private static final long START_MARGIN_MILLIS = 5_000;
+
+    private static final long CRAWLING_BYTES_A_MILLISECOND = 5_000;
     private static final long LEAST_TELLING_MILLIS = 200;
     private static final int MOST_LIVE_ATTEMPTS = 2;
     private static final int MOST_ATTEMPTS_TO_COPY = 8;
@@ -24,25 +31,29 @@ final class Stragglers {
         this.placement = placement;
     }
 
-    /** Learns from an attempt that finished. */
+    /** Learns from an attempt that finished, and from the one that it overtook. */
     void observe(Attempt attempt, long millis) {
         StageState stage = attempt.task.stage;
         rate(attempt, millis);
         // A slow worker's times would hide the next straggler.
-        if (!attempt.member.isSlow()) {
+        if (!attempt.member.isSlow() || stage.timed == 0) {
             stage.timed++;
             stage.timedMillis += millis;
             stage.timedBytes += attempt.inputBytes;
+        }
+        for (Attempt other : attempt.task.live) {
+            if (other.assignedMillis < attempt.assignedMillis && !other.blocked) {
+                rate(other, run.now - (other.state == State.RUNNING ? other.startedMillis : other.assignedMillis));
+            }
         }
     }
 
     private static void rate(Attempt attempt, long millis) {
         StageState stage = attempt.task.stage;
-        if (stage.timed > 0 && millis >= LEAST_TELLING_MILLIS) {
-            double ratio = millis / Math.max(LEAST_TELLING_MILLIS, stage.expectedMillis(attempt.inputBytes));
+        if (stage.timed > 0) {
+            double expected = Math.max(LEAST_TELLING_MILLIS, stage.expectedMillis(attempt.inputBytes));
+            double ratio = Math.max(LEAST_TELLING_MILLIS, millis) / expected;
             attempt.member.slowness = (attempt.member.slowness + ratio) / 2;
-        } else if (stage.timed > 0) {
-            attempt.member.slowness = (attempt.member.slowness + 1) / 2;
         }
     }
 
@@ -61,6 +72,8 @@ final class Stragglers {
             if (idle != null) {
                 if (isStuckInQueue(attempt)) {
                     run.cancel(attempt, State.OVERTAKEN, "moved to an idle worker");
+                } else {
+                    run.note(attempt.task + " is late on worker " + attempt.member.info.id() + ", and is copied");
                 }
                 placement.assign(attempt.task, idle);
             }
@@ -75,17 +88,31 @@ final class Stragglers {
     }
 
     private boolean isLate(Attempt attempt) {
-        if (attempt.state != State.RUNNING || attempt.task.live.size() >= MOST_LIVE_ATTEMPTS) {
+        if (attempt.task.live.size() >= MOST_LIVE_ATTEMPTS || attempt.blocked) {
             return false;
         }
         StageState stage = attempt.task.stage;
+        if (attempt.state == State.WAITING) {
+            return run.now - attempt.assignedMillis
+                    > START_MARGIN_MILLIS + bytesToMove(attempt.task) / CRAWLING_BYTES_A_MILLISECOND;
+        }
         long elapsed = run.now - attempt.startedMillis;
         if (stage.timed == 0) {
-            return elapsed > UNMEASURED_FACTOR * 1000 * stage.stage.taskSeconds() + UNMEASURED_MARGIN_MILLIS;
+            return attempt.member.isSlow()
+                    ? elapsed > LATE_MARGIN_MILLIS
+                    : elapsed > UNMEASURED_FACTOR * 1000 * stage.stage.taskSeconds() + UNMEASURED_MARGIN_MILLIS;
         }
         double expected = stage.expectedMillis(attempt.inputBytes);
         boolean copyWouldWin =
                 attempt.member.isSlow() && attempt.member.slowness * expected - elapsed > expected + LATE_MARGIN_MILLIS;
         return copyWouldWin || elapsed > LATE_FACTOR * expected + LATE_MARGIN_MILLIS;
+    }
+
+    private long bytesToMove(Task task) {
+        long bytes = 0;
+        for (int edge : task.stage.shape.inputs()) {
+            bytes += run.edgeBytes[edge] / run.edge(edge).partitions();
+        }
+        return bytes;
     }
 }

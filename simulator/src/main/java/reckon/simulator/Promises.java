@@ -60,7 +60,7 @@ final class Promises {
         return true;
     }
 
-    private void checkNumbers(Publication publication) {
+    void checkNumbers(Publication publication) {
         Receipt.Numbers numbers = publication.receipt().drawn().get(TaskModel.SERIES);
         if (numbers == null
                 || numbers.first() != lastNumber + 1

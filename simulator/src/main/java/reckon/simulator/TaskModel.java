@@ -37,6 +37,11 @@ final class TaskModel {
         plan.rounds().forEach(round -> round.items().forEach(item -> choices[item.stage()] |= item.choice()));
     }
 
+    /** Plants a fault: the stage makes a choice that its plan does not declare. */
+    void makeAttemptsDiffer(int stage) {
+        choices[stage] = true;
+    }
+
     boolean isChoice(int stage) {
         return choices[stage];
     }

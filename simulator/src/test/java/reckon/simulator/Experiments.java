@@ -220,6 +220,8 @@ final class Experiments {
                 long middle = System.nanoTime();
                 Json.BINARY.readValue(encoded, Message.class);
                 codecNanos[0] += direction == 0 ? middle - start : System.nanoTime() - middle;
+                // What the leader sends passes here in the middle of a call to the scheduler.
+                scenario.simulation.schedulerNanos -= direction == 0 ? System.nanoTime() - start : 0;
                 messages[direction]++;
                 bytes[direction] += encoded.length;
             }

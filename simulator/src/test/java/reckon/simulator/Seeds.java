@@ -21,6 +21,10 @@ final class Seeds {
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {
                             counts.merge("keys published", 1L, Long::sum);
+                            String time = "published in under %3d s"
+                                    .formatted(Long.highestOneBit((long) run.seconds | 4) * 2);
+                            counts.merge(time, 1L, Long::sum);
+                            examples.merge(time, seed, Math::min);
                             counts.merge("restarts for a lost choice", (long) run.restarts, Long::sum);
                             for (String failure : run.failures) {
                                 String kind = "failed first: " + failure.replaceAll("[0-9]+", "N");

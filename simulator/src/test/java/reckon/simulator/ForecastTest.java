@@ -1,0 +1,39 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import reckon.plan.Edge;
+import reckon.plan.Json;
+import reckon.plan.StagePlan;
+
+class ForecastTest {
+    private static final StagePlan PLAN =
+            PlanBuilder.settlement(8, 0.2, Edge.Mode.KEEP, 1).build();
+
+    private static Forecast forecast(double rate, double deadlineSeconds) {
+        return Forecast.of(PLAN, new Forecast.Question(ClusterModel.of(8, 1, 1), rate, deadlineSeconds, 20, 7));
+    }
+
+    @Test
+    void failuresMakeSomeNightsLate() {
+        Forecast calm = forecast(0, 6.5);
+        Forecast stormy = forecast(50, 6.5);
+        assertThat(calm.shareOnTime()).isEqualTo(1);
+        assertThat(stormy.shareOnTime()).isStrictlyBetween(0.0, 1.0);
+        assertThat(stormy.nights()).allMatch(night -> night.error().isEmpty());
+        assertThat(stormy.secondsAt(1)).isGreaterThan(calm.secondsAt(1));
+    }
+
+    @Test
+    void itIsRepeatableAndLabelled() {
+        Forecast forecast = forecast(50, Double.POSITIVE_INFINITY);
+        assertThat(forecast(50, Double.POSITIVE_INFINITY)).isEqualTo(forecast);
+        assertThat(forecast.text()).startsWith("Simulated");
+        assertThat(Json.TEXT
+                        .readTree(Json.TEXT.writeValueAsString(forecast))
+                        .get("simulated")
+                        .asBoolean())
+                .isTrue();
+    }
+}

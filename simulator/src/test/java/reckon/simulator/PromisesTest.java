@@ -1,0 +1,74 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import reckon.ledger.Command;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.protocol.PeerMessage;
+import reckon.simulator.Network.Packet;
+
+/** The checker has to catch what is planted for it. */
+class PromisesTest {
+    private final Scenario night = new Scenario(ClusterModel.of(3, 1, 1), plan().build(), 1);
+
+    private static PlanBuilder plan() {
+        var plan = new PlanBuilder();
+        plan.stage(3, 0.1, plan.hash(plan.stage(6, 0.1), 3, 1_000_000));
+        return plan.round(false, 0);
+    }
+
+    @Test
+    void aBlockThatLosesItsRowsUnnoticed() {
+        night.simulation.network.tap = (_, _, packet) -> {
+            if (!(packet.message() instanceof PeerMessage.Blocks blocks)) {
+                return List.of(packet);
+            }
+            List<PeerMessage.Piece> emptied = blocks.pieces().stream()
+                    .map(p -> new PeerMessage.Piece(
+                            p.purpose(), p.edge(), p.producer(), p.partition(), p.attempt(), p.digest(), 0, 0, 0, 0, 0))
+                    .toList();
+            return List.of(new Packet(
+                    new PeerMessage.Blocks(blocks.run(), blocks.from(), blocks.sequence(), emptied), List.of()));
+        };
+        assertThatThrownBy(night::run).hasMessageContaining("differs from the reference");
+    }
+
+    @Test
+    void aPublicationBeforeAgreement() {
+        List<OutputFile> files = publication().files();
+        assertThatThrownBy(() -> Promises.checkOutput(night.run.tasks, files, List.of()))
+                .hasMessageContaining("before all of its items were agreed");
+    }
+
+    @Test
+    void aSecondPublicationOfAKey() {
+        Publication first = publication();
+        Receipt r = first.receipt();
+        var again = new Receipt(
+                r.ledgerId(), r.logIndex(), "other", r.key(), r.digest(), true, 0, r.drawn(), r.seriesEnds(), "");
+        assertThatThrownBy(() -> night.simulation.promises.publish(new Publication(again, first.files())))
+                .hasMessageContaining("published twice");
+    }
+
+    @Test
+    void aRepeatedNumber() {
+        Publication first = publication();
+        assertThatThrownBy(() -> night.simulation.promises.checkNumbers(first)).hasMessageContaining("do not continue");
+    }
+
+    private Publication publication() {
+        List<Publication> seen = new ArrayList<>();
+        night.simulation.consensus.beforeCommit = command -> {
+            if (command instanceof Command.MarkPublished) {
+                seen.addAll(night.simulation.consensus.view().unpublished());
+            }
+        };
+        night.run().simulation.events.runUntil(() -> false, 1);
+        return seen.getFirst();
+    }
+}

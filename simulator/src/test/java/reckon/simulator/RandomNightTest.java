@@ -1,0 +1,33 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RandomNightTest {
+    @Test
+    void stormsBreakNoPromiseAndEveryKeyIsPublished() {
+        List<String> fired = LongStream.range(0, 150)
+                .parallel()
+                .mapToObj(seed -> new RandomNight(seed).run().faults.fired)
+                .flatMap(List::stream)
+                .toList();
+        for (String kind : List.of(
+                "kill m", "kill c", "destroy", "pause m", "pause c", "isolate", "cut", "rot", "fill", "mangled")) {
+            assertThat(fired).anyMatch(fault -> fault.contains(kind));
+        }
+    }
+
+    @Test
+    void aSeedReplaysItsNight() {
+        for (long seed = 0; seed < 10; seed++) {
+            RandomNight first = new RandomNight(seed).run();
+            RandomNight second = new RandomNight(seed).run();
+            assertThat(second.describe()).isEqualTo(first.describe());
+            assertThat(second.simulation.events.scheduled()).isEqualTo(first.simulation.events.scheduled());
+            assertThat(second.submissions.getFirst().timeline).isEqualTo(first.submissions.getFirst().timeline);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reckon.plan.Edge.Mode;
+import reckon.plan.ReckonException;
+import reckon.plan.ReckonException.Kind;
+import reckon.plan.StagePlan;
+import reckon.protocol.PeerMessage;
+import reckon.schedule.AttemptView;
+import reckon.schedule.AttemptView.State;
+import reckon.simulator.RandomNight.Mangling;
+
+class RecoveryTest {
+    private static final ClusterModel EIGHT = ClusterModel.of(8, 1, 1).withNoise(0, 0);
+    private static final int PRODUCERS = 32;
+    private static final int CONSUMERS = 24;
+
+    private static PlanBuilder exchange(Mode mode, int copies) {
+        var plan = new PlanBuilder();
+        plan.mode = mode;
+        int scan = plan.scan(PRODUCERS, 0.5, 8, copies);
+        plan.stage(CONSUMERS, 0.5, plan.hash(scan, CONSUMERS, 100_000_000));
+        return plan;
+    }
+
+    private static Scenario scenario(StagePlan plan) {
+        return new Scenario(EIGHT, plan, 1);
+    }
+
+    private static List<AttemptView> attempts(Scenario night, int stage, State state) {
+        return night.timeline().stream()
+                .filter(attempt -> attempt.stage() == stage && attempt.state() == state)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theModeDecidesHowManyProducersRunAgain(Mode mode) {
+        Scenario night = scenario(exchange(mode, 0).build())
+                .whenFinished(1, 1, (s, _) -> s.faults.kill(s.worker(2), Faults.FOR_GOOD, false))
+                .run();
+        assertThat(night.seconds()).isPositive();
+        assertThat(attempts(night, 0, State.REDONE))
+                .hasSize(
+                        switch (mode) {
+                            case STREAM -> PRODUCERS;
+                            case KEEP -> PRODUCERS / 8;
+                            case DURABLE -> 0;
+                        });
+    }
+
+    @Test
+    void aMachineOfEightWorkersIsOneWaveSpreadOverTheOthers() {
+        var plan = PlanBuilder.settlement(32, 0.2, Mode.KEEP, 0).build();
+        Scenario night = new Scenario(ClusterModel.of(4, 8, 1), plan, 1)
+                .whenFinished(
+                        2,
+                        8,
+                        (s, _) -> List.copyOf(s.machine(1).workers)
+                                .forEach(worker -> s.faults.kill(worker, Faults.FOR_GOOD, false)))
+                .run();
+        List<AttemptView> redone = attempts(night, 1, State.REDONE);
+        assertThat(night.faults.fired).hasSize(8);
+        assertThat(redone.stream().map(AttemptView::task)).doesNotHaveDuplicates();
+        assertThat(redone.stream().map(AttemptView::worker).distinct()).hasSize(24);
+        assertThat(night.redoneShare()).isLessThan(0.25);
+    }
+
+    @Test
+    void aNewLeaderKeepsAllFinishedWork() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).round(false, 0).build())
+                .whenFinished(1, 10, (s, _) -> s.faults.kill(s.leader(), Faults.FOR_GOOD))
+                .run();
+        assertThat(night.faults.fired).hasSize(1);
+        assertThat(night.figures().attempts()).isEqualTo(PRODUCERS + CONSUMERS);
+        assertThat(night.figures().rounds()).isEqualTo(1);
+    }
+
+    @Test
+    void aWorkerThatJoinsMidRunTakesItsShare() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(0.2, s -> s.simulation.addMachine())
+                .run();
+        assertThat(attempts(night, 0, State.FINISHED))
+                .anyMatch(attempt -> attempt.worker().equals("m8w0"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMangledBlockIsNoticedAndSentAgain(Mangling mangling) {
+        Scenario night = scenario(exchange(Mode.STREAM, 0).build());
+        int[] blocks = {0};
+        night.simulation.network.tap = (_, _, packet) ->
+                packet.message() instanceof PeerMessage.Blocks && ++blocks[0] == 20
+                        ? mangling.of(packet)
+                        : List.of(packet);
+        night.run();
+        assertThat(blocks[0]).isGreaterThan(20);
+        assertThat(night.seconds()).isPositive();
+        assertThat(night.figures().attempts()).isEqualTo(PRODUCERS + CONSUMERS);
+    }
+
+    @Test
+    void anAgreedChoiceOutlivesItsWorker() {
+        Scenario night = scenario(exchange(Mode.STREAM, 0).round(true, 0).build())
+                .whenFinished(1, CONSUMERS / 2, (s, worker) -> s.faults.destroy(worker.machine, Faults.FOR_GOOD))
+                .run();
+        assertThat(night.faults.fired).hasSize(1);
+        assertThat(night.seconds()).isPositive();
+        assertThat(night.run.restarts).isZero();
+        assertThat(attempts(night, 0, State.REDONE)).isEmpty();
+    }
+
+    @Test
+    void aChoiceThatIsLostWithItsCopyRestartsTheRun() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).round(true, 0).build())
+                .whenFinished(
+                        1,
+                        1,
+                        (s, _) -> IntStream.range(0, 6)
+                                .forEach(machine -> s.faults.destroy(s.machine(machine), Faults.FOR_GOOD)))
+                .run();
+        assertThat(night.seconds()).isPositive();
+        assertThat(night.run.restarts).isEqualTo(1);
+    }
+
+    @Test
+    void attemptsThatDifferFailTheRunInsteadOfMixing() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(0, s -> s.run.tasks.makeAttemptsDiffer(0))
+                .whenFinished(1, 1, (s, _) -> s.faults.kill(s.worker(2), Faults.FOR_GOOD, false))
+                .run();
+        assertThat(night.run.failures).singleElement().asString().contains("DATA", "gave different rows");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DATA", "MEMORY", "TRANSIENT"})
+    void onlyTransientErrorsAreRetriedAndOnlyAFewTimes(Kind kind) {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build());
+        int[] tries = {0};
+        night.simulation.taskFailure = job ->
+                job.stage() == 1 && job.task() == 5 && ++tries[0] > 0 ? new ReckonException(kind, "row 7") : null;
+        assertThat(night.run().run.failures).singleElement().asString().contains(kind.name(), "row 7");
+        assertThat(tries[0]).isEqualTo(kind == Kind.TRANSIENT ? 5 : 1);
+        night.simulation.checkScratchIsCollected();
+    }
+
+    @Test
+    void oneFullDiskMovesTheWork() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> s.faults.fillDisk(s.machine(2), Faults.FOR_GOOD))
+                .run();
+        assertThat(night.seconds()).isLessThan(6);
+        assertThat(attempts(night, 1, State.FINISHED))
+                .noneMatch(attempt -> attempt.worker().equals("m2w0"));
+    }
+
+    @Test
+    void whenAllDisksAreFullTheRunFailsPromptlyByName() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> s.simulation.machines.forEach(machine -> s.faults.fillDisk(machine, Faults.FOR_GOOD)))
+                .run();
+        assertThat(night.run.failures).singleElement().asString().contains("DISK_FULL", "No space left");
+        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
+                .isLessThan(3);
+    }
+
+    @Test
+    void withoutWorkersTheRunFailsInBoundedTime() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> s.simulation.machines.forEach(machine -> s.faults.destroy(machine, Faults.FOR_GOOD)))
+                .run();
+        assertThat(night.run.failures).singleElement().asString().contains("No worker");
+        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
+                .isLessThan(40);
+    }
+
+    @Test
+    void aLostInputFileFailsTheRunByName() {
+        Scenario night = scenario(exchange(Mode.KEEP, 1).build())
+                .at(0.1, s -> s.faults.destroy(s.machine(3), Faults.FOR_GOOD))
+                .run();
+        assertThat(night.run.failures).singleElement().asString().containsPattern("input file f(3|11|19|27) .* m3");
+    }
+
+    @Test
+    void aLeaderThatCannotReachTheWorkersHandsOver() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> {
+                    Node leader = s.leader();
+                    s.faults.cut(
+                            "deaf leader",
+                            (from, to) -> from == leader && to instanceof SimulatedWorker,
+                            Faults.FOR_GOOD);
+                })
+                .run();
+        assertThat(night.seconds()).isLessThan(12);
+        assertThat(night.simulation.consensus.term()).isEqualTo(2);
+    }
+
+    @Test
+    void aWorkerThatNoOtherHearsSitsOut() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(
+                        0,
+                        s -> s.faults.cut(
+                                "mute worker",
+                                (from, to) -> from == s.worker(2) && to instanceof SimulatedWorker,
+                                Faults.FOR_GOOD))
+                .run();
+        assertThat(night.seconds()).isLessThan(10);
+        assertThat(attempts(night, 0, State.REDONE)).hasSize(PRODUCERS / 8);
+    }
+
+    @Test
+    void aStageThatIsOnlyLargerThanItsEstimateIsNotCopied() {
+        var plan = new PlanBuilder();
+        plan.stage(4, 0.05);
+        Scenario night = scenario(plan.build());
+        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, 120, Faults.FOR_GOOD));
+        assertThat(night.run().figures().attempts()).isEqualTo(4);
+    }
+
+    @Test
+    void aRunWaitsBehindAnotherRunsLongTasksWithoutFailing() {
+        var slow = new PlanBuilder();
+        slow.stage(8, 200);
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build());
+        night.simulation.submit(slow.build(), false);
+        night.simulation.events.runUntil(() -> false, 1);
+        assertThat(night.run().seconds()).isBetween(200.0, 210.0);
+    }
+
+    @Test
+    void aHopBetweenStagesCostsAboutAMillisecond() {
+        var plan = new PlanBuilder();
+        int stage = plan.stage(4, 0);
+        for (int hop = 0; hop < 100; hop++) {
+            stage = plan.stage(4, 0, plan.hash(stage, 4, 2_000));
+        }
+        assertThat(scenario(plan.build()).run().seconds()).isLessThan(0.1);
+    }
+}
