@@ -89,8 +89,8 @@ public final class KeyTable {
 
     private int firstWrong(int column, Vector probe, int[] found, int from) {
         Vector held = keys.get(column);
-        if (held instanceof Longs a && probe instanceof Longs b && a.nulls() == null && b.nulls() == null) {
-            return firstWrong(a.values(), b.values(), found, from);
+        if (held instanceof Longs a && probe instanceof Longs b && a.nulls() == null) {
+            return firstWrong(a.values(), b, found, from);
         }
         int row = from;
         while (row < found.length && (found[row] == NONE || Values.compare(held, found[row], probe, row) == 0)) {
@@ -99,9 +99,10 @@ public final class KeyTable {
         return row;
     }
 
-    private static int firstWrong(long[] held, long[] probe, int[] found, int from) {
+    private static int firstWrong(long[] held, Longs probe, int[] found, int from) {
         int row = from;
-        while (row < found.length && (found[row] == NONE || held[found[row]] == probe[row])) {
+        while (row < found.length
+                && (found[row] == NONE || (held[found[row]] == probe.values()[row] && !probe.isNull(row)))) {
             row++;
         }
         return row;

@@ -47,7 +47,14 @@ record Blocking(
                         : sql.runAlone(rel, List.of(all), wanted);
             }
         }
-        return Streams.pick(Streams.atEnd(operator.finish(), share::release), rel.columns(), wanted);
+        BatchStream result = Streams.map(operator.finish(), batch -> {
+            // A dedup lets go of its rows as they are read, and a window only at its end.
+            if (rel instanceof Rel.Dedup) {
+                share.resize(Math.max(0, share.bytes() - Batches.sizeInBytes(batch)));
+            }
+            return batch;
+        });
+        return Streams.pick(Streams.atEnd(result, share::release), rel.columns(), wanted);
     }
 
     private BatchStream runInParts(BatchStream rows, int splitsLeft) {

@@ -33,6 +33,21 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
         return filters.stream().map(RowFilter::columns).reduce(List.of(), Layouts::union);
     }
 
+    /** The same test, of the columns that stand for its own. */
+    static RowFilter on(List<Column> columns, RowFilter filter) {
+        return new RowFilter() {
+            @Override
+            public List<Column> columns() {
+                return columns;
+            }
+
+            @Override
+            public int select(Batch batch, int[] selected) {
+                return filter.select(batch, selected);
+            }
+        };
+    }
+
     /** Copies only the columns that are wanted or still to be tested. */
     static BatchStream apply(List<RowFilter> filters, BatchStream input, List<Column> layout, List<Column> wanted) {
         if (filters.isEmpty()) {

@@ -31,6 +31,8 @@ final class HeldRows implements AutoCloseable {
     private sealed interface Part {
         record InMemory(Batch batch) implements Part {}
 
+        record Dropped() implements Part {}
+
         record OnDisk(long offset, int length, long checksum) implements Part {}
     }
 
@@ -72,6 +74,10 @@ final class HeldRows implements AutoCloseable {
     }
 
     BatchStream read() {
+        return read(false);
+    }
+
+    private BatchStream read(boolean dropping) {
         return new BatchStream() {
             private int next;
 
@@ -83,17 +89,25 @@ final class HeldRows implements AutoCloseable {
                 if (next == parts.size()) {
                     return null;
                 }
-                return switch (parts.get(next++)) {
-                    case Part.InMemory part -> part.batch();
+                int position = next++;
+                return switch (parts.get(position)) {
+                    case Part.InMemory(Batch batch) -> dropping ? drop(position, batch) : batch;
+                    case Part.Dropped _ -> throw new IllegalStateException("Rows were read after their last reader");
                     case Part.OnDisk part -> load(part);
                 };
             }
         };
     }
 
-    /** Reads the rows for the last time. */
+    /** Reads the rows for the last time, and frees each batch as it goes. */
     BatchStream take() {
-        return Streams.atEnd(read(), this::close);
+        return Streams.atEnd(read(true), this::close);
+    }
+
+    private Batch drop(int position, Batch batch) {
+        parts.set(position, new Part.Dropped());
+        share.resize(share.bytes() - Batches.sizeInBytes(batch));
+        return batch;
     }
 
     private Part write(Batch batch) {

@@ -1,10 +1,12 @@
 package reckon.task;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import reckon.columns.Batches;
 import reckon.plan.Column;
 
 /** Lists of columns, which are told apart by their ids alone. */
@@ -26,6 +28,13 @@ final class Layouts {
     /** Those of the layout that are wanted, in the layout's order. */
     static List<Column> only(List<Column> layout, List<Column> wanted) {
         return layout.stream().filter(column -> contains(wanted, column)).toList();
+    }
+
+    /** The columns that stand in the others where the wanted ones stand in the layout. */
+    static List<Column> corresponding(List<Column> wanted, List<Column> layout, List<Column> others) {
+        return Arrays.stream(Batches.positions(wanted, layout))
+                .mapToObj(others::get)
+                .toList();
     }
 
     static List<Column> followedBy(List<Column> first, List<Column> second) {

@@ -1,28 +1,20 @@
 package reckon.task;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
-import reckon.columns.RowFilter;
-import reckon.input.Scanner;
 import reckon.operators.AssignRange;
 import reckon.operators.Dedup;
 import reckon.operators.Numbering;
 import reckon.operators.Sample;
-import reckon.operators.Sieve;
 import reckon.operators.SieveBits;
 import reckon.operators.Window;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
-import reckon.plan.Expr;
 import reckon.plan.Rel;
-import reckon.plan.Stage;
 
 /** Turns a tree of operators into a stream, choosing for each between Java and {@link SqlOperators}. */
 final class Operators {
@@ -33,11 +25,13 @@ final class Operators {
     private final Attempt attempt;
     private final SqlOperators sql;
     private final Joins joins;
+    private final Selections selections;
 
     Operators(Task task) {
         this.task = task;
         this.attempt = task.attempt();
         this.sql = new SqlOperators(task, this);
+        this.selections = new Selections(task, this);
         this.joins = new Joins(task, this, sql);
     }
 
@@ -52,7 +46,7 @@ final class Operators {
 
     private BatchStream start(Rel rel, List<Column> wanted) {
         return switch (rel) {
-            case Rel.Scan _, Rel.Filter _, Rel.Sieve _ -> filtered(rel, List.of(), wanted);
+            case Rel.Scan _, Rel.Filter _, Rel.Sieve _ -> selections.open(rel, List.of(), wanted);
             case Rel.Receive r -> receive(r, wanted);
             case Rel.Read r -> read(r, wanted);
             case Rel.Project r -> project(r, wanted);
@@ -71,52 +65,6 @@ final class Operators {
         };
     }
 
-    /** Collects the tests that Java can make from a chain of filters and sieves, and takes them into a scan below. */
-    private BatchStream filtered(Rel rel, List<RowFilter> above, List<Column> wanted) {
-        List<Column> layout = Layouts.union(wanted, Filters.reads(above));
-        List<RowFilter> filters = new ArrayList<>(above);
-        if (rel instanceof Rel.Scan scan) {
-            return scan(scan, above, wanted);
-        }
-        if (rel instanceof Rel.Sieve sieve) {
-            filters.addFirst(sieve(sieve));
-            return filtered(sieve.input(), filters, wanted);
-        }
-        if (!(rel instanceof Rel.Filter filter) || SqlOperators.runs(rel)) {
-            return Filters.apply(above, open(rel, layout), layout, wanted);
-        }
-        Filters terms = Filters.of(filter.predicate());
-        filters.addAll(0, terms.compiled());
-        if (terms.rest().isEmpty()) {
-            return filtered(filter.input(), filters, wanted);
-        }
-        Expr rest = Expr.and(terms.rest());
-        List<Column> tested = Layouts.union(wanted, rest.reads());
-        return Filters.evaluate(task, rest, filtered(filter.input(), filters, tested), tested, wanted);
-    }
-
-    private Sieve sieve(Rel.Sieve rel) {
-        Sharing sharing = task.sharing();
-        return sharing.findOrBuild(
-                        sharing.key(Sieve.class, rel.bits(), rel.keys(), List.of()),
-                        () -> Optional.of(new Sieve(rel.keys(), open(rel.bits()))),
-                        Sieve::sizeInBytes)
-                .orElseThrow();
-    }
-
-    private BatchStream scan(Rel.Scan scan, List<RowFilter> filters, List<Column> wanted) {
-        List<Column> layout = Layouts.only(scan.columns(), wanted);
-        Scanner scanner = Scanner.open(
-                attempt.rootOf(scan.source()),
-                attempt.plan().sources().get(scan.source()),
-                attempt.stage().splits().get(attempt.task()),
-                layout,
-                filters,
-                (query, types) -> task.slot().database().query(query, types));
-        task.add(scanner);
-        return Streams.pick(task.whileWanted(scanner), layout, wanted);
-    }
-
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
         Iterator<byte[]> pages = attempt.ports().receive(receive.edge());
         BatchStream batches = task.whileWanted(() -> pages.hasNext() ? Pages.decode(pages.next()) : null);
@@ -124,13 +72,10 @@ final class Operators {
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {
-        List<Column> origins = corresponding(wanted, read.columns(), read.origins());
-        Stage.Step step = task.steps().named(read.step());
-        if (!task.steps().isInlined(step)) {
-            return task.whileWanted(task.steps().read(read.step(), origins));
-        }
-        List<Column> distinct = Layouts.union(origins, List.of());
-        return Streams.pick(task.within(step.name(), open(step.body(), distinct)), distinct, origins);
+        return task.steps().isInlined(task.steps().named(read.step()))
+                ? selections.open(read, List.of(), wanted)
+                : task.whileWanted(
+                        task.steps().read(read.step(), Layouts.corresponding(wanted, read.columns(), read.origins())));
     }
 
     private BatchStream project(Rel.Project project, List<Column> wanted) {
@@ -141,14 +86,8 @@ final class Operators {
     private BatchStream union(Rel.Union union, List<Column> wanted) {
         return Streams.concatenate(union.branches().stream()
                 .<Supplier<BatchStream>>map(
-                        branch -> () -> open(branch, corresponding(wanted, union.columns(), branch.columns())))
+                        branch -> () -> open(branch, Layouts.corresponding(wanted, union.columns(), branch.columns())))
                 .toList());
-    }
-
-    private static List<Column> corresponding(List<Column> wanted, List<Column> layout, List<Column> others) {
-        return Arrays.stream(Batches.positions(wanted, layout))
-                .mapToObj(others::get)
-                .toList();
     }
 
     private BatchStream number(Rel.Numbering rel) {

@@ -27,6 +27,11 @@ final class Projections {
         return assignments;
     }
 
+    static boolean onlyRenames(Rel.Project project) {
+        return project.assignments().stream()
+                .allMatch(assignment -> assignment.value() instanceof Expr.Ref && !needsDatabase(assignment));
+    }
+
     static boolean needsDatabase(Assignment assignment) {
         Expr value = assignment.value();
         boolean isPlain = value instanceof Expr.Ref

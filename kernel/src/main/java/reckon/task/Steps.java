@@ -1,10 +1,13 @@
 package reckon.task;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import reckon.columns.BatchStream;
 import reckon.plan.Column;
 import reckon.plan.Rel;
@@ -26,35 +29,56 @@ final class Steps {
 
     private final Map<String, Stage.Step> byName = new HashMap<>();
     private final Map<String, List<Rel.Read>> readers = new HashMap<>();
+    private final Set<String> inlined = new HashSet<>();
     private final Map<String, Held> held = new HashMap<>();
 
     Steps(Stage stage) {
-        for (Stage.Step step : stage.steps()) {
-            byName.put(step.name(), step);
-            readers.put(step.name(), new ArrayList<>());
+        stage.steps().forEach(step -> byName.put(step.name(), step));
+        for (Stage.Step step : stage.steps().reversed()) {
+            int reads = readersOf(step.name()).size();
+            if (step.sinks().isEmpty() && (reads == 1 || isCheap(step.body()))) {
+                inlined.add(step.name());
+            }
+            int runs = isInlined(step) ? reads : 1;
             step.body().operators().forEach(operator -> {
                 if (operator instanceof Rel.Read read) {
-                    readersOf(read.step()).add(read);
+                    readersOf(read.step()).addAll(Collections.nCopies(runs, read));
                 }
             });
         }
+    }
+
+    /** Received rows are already held, by the exchange. To test held rows again costs less than to hold a copy. */
+    private static boolean isCheap(Rel body) {
+        return body instanceof Rel.Receive || selectsFromStep(body);
+    }
+
+    private static boolean selectsFromStep(Rel rel) {
+        return rel instanceof Rel.Read
+                || (rel instanceof Rel.Project project
+                        && Projections.onlyRenames(project)
+                        && selectsFromStep(project.input()))
+                || (rel instanceof Rel.Filter filter
+                        && Filters.of(filter.predicate()).rest().isEmpty()
+                        && selectsFromStep(filter.input()));
     }
 
     Stage.Step named(String name) {
         return Objects.requireNonNull(byName.get(name), name);
     }
 
+    /** A reader is listed once for each time that it runs. */
     private List<Rel.Read> readersOf(String name) {
-        return Objects.requireNonNull(readers.get(name), name);
+        return readers.computeIfAbsent(name, _ -> new ArrayList<>());
     }
 
     boolean isRead(Stage.Step step) {
         return !readersOf(step.name()).isEmpty();
     }
 
-    /** Whether it is computed where it is read, and not held. Received rows are already held, by the exchange. */
+    /** Whether it is computed where it is read, and not held. */
     boolean isInlined(Stage.Step step) {
-        return step.sinks().isEmpty() && (readersOf(step.name()).size() == 1 || step.body() instanceof Rel.Receive);
+        return inlined.contains(step.name());
     }
 
     List<Column> columnsRead(Stage.Step step) {
@@ -70,7 +94,8 @@ final class Steps {
 
     BatchStream read(String name, List<Column> wanted) {
         Held step = Objects.requireNonNull(held.get(name), name);
-        return Streams.atEnd(Streams.pick(step.rows.read(), step.columns, wanted), () -> {
+        BatchStream rows = step.readersLeft == 1 ? step.rows.take() : step.rows.read();
+        return Streams.atEnd(Streams.pick(rows, step.columns, wanted), () -> {
             if (--step.readersLeft == 0) {
                 step.rows.close();
             }

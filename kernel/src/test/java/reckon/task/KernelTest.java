@@ -64,6 +64,31 @@ class KernelTest {
     }
 
     @Test
+    void aSelectionFromASharedStepIsTestedByEachReader() {
+        Rel random =
+                plans.extend(plans.generate(9000, "i", BIGINT), new Expr.Call("random", List.of(), Type.DOUBLE, true));
+        Stage.Step shared = new Stage.Step("shared", random, List.of());
+        Stage.Step few = new Stage.Step("few", below(5000, plans.read(shared)), List.of());
+        Rel left = below(3, plans.read(few));
+        Rel right = plans.read(few);
+        Rel.JoinKey sameValue =
+                new Rel.JoinKey(left.columns().getLast(), right.columns().getLast(), false);
+        Rel pairs = new Rel.Join(Rel.JoinKind.INNER, left, right, List.of(sameValue), Expr.Literal.TRUE, null);
+
+        run(
+                plans.stage(1, shared, few, plans.write("pairs", pairs), plans.write("few again", plans.read(few))),
+                MEMORY);
+
+        List<String> all = written("few again");
+        assertThat(all).hasSize(5000);
+        assertThat(written("pairs"))
+                .isEqualTo(all.stream()
+                        .filter(row -> row.matches("[012]\\|.*"))
+                        .map(row -> row + "|" + row)
+                        .toList());
+    }
+
+    @Test
     void aBroadcastJoinOverSeveralTasksEqualsOneJoin() {
         Rel facts = plans.generate(5000, "i % 90, i", BIGINT, BIGINT);
         Rel names = plans.generate(80, "i, 'name ' || i", BIGINT, VARCHAR);
@@ -185,6 +210,12 @@ class KernelTest {
             kernel.warmUp();
         }
         assertThat(folder).isEmptyDirectory();
+    }
+
+    private static Rel below(long limit, Rel rows) {
+        return new Rel.Filter(
+                rows,
+                new Expr.Compare(Expr.Comparison.LESS, rows.columns().getFirst().ref(), Expr.bigint(limit)));
     }
 
     private static Rel join(Rel left, Rel right) {

@@ -1,0 +1,92 @@
+package reckon.task;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import reckon.columns.BatchStream;
+import reckon.columns.RowFilter;
+import reckon.input.Scanner;
+import reckon.operators.Sieve;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Rel;
+
+/**
+ * Collects the tests that Java can make from a chain of filters, sieves and renamings, so that the rows that pass are
+ * copied once. If a scan is below, the others are never decoded.
+ */
+record Selections(Task task, Operators operators) {
+    /** The rows of the operator that also pass the tests from above it. */
+    BatchStream open(Rel rel, List<RowFilter> above, List<Column> wanted) {
+        return switch (rel) {
+            case Rel.Scan r -> scan(r, above, wanted);
+            case Rel.Sieve r -> open(r.input(), before(List.of(sieve(r)), above), wanted);
+            case Rel.Filter r when !SqlOperators.runs(r) -> filter(r, above, wanted);
+            case Rel.Project r
+            when Projections.onlyRenames(r) && !SqlOperators.runs(r) -> {
+                List<Column> origins = r.assignments().stream()
+                        .map(each -> each.value().reads().getFirst())
+                        .toList();
+                yield renamed(r.input(), r.columns(), origins, above, wanted);
+            }
+            case Rel.Read r
+            when task.steps().isInlined(task.steps().named(r.step())) -> {
+                Rel body = task.steps().named(r.step()).body();
+                yield task.within(r.step(), Streams.lazy(() -> renamed(body, r.columns(), r.origins(), above, wanted)));
+            }
+            default -> {
+                List<Column> layout = Layouts.union(wanted, Filters.reads(above));
+                yield Filters.apply(above, operators.open(rel, layout), layout, wanted);
+            }
+        };
+    }
+
+    private BatchStream filter(Rel.Filter filter, List<RowFilter> above, List<Column> wanted) {
+        Filters terms = Filters.of(filter.predicate());
+        List<RowFilter> filters = before(terms.compiled(), above);
+        if (terms.rest().isEmpty()) {
+            return open(filter.input(), filters, wanted);
+        }
+        Expr rest = Expr.and(terms.rest());
+        List<Column> tested = Layouts.union(wanted, rest.reads());
+        return Filters.evaluate(task, rest, open(filter.input(), filters, tested), tested, wanted);
+    }
+
+    private static List<RowFilter> before(List<RowFilter> first, List<RowFilter> later) {
+        return Stream.concat(first.stream(), later.stream()).toList();
+    }
+
+    /** The filters and the wanted columns know the input's {@code origins} as {@code columns}. */
+    private BatchStream renamed(
+            Rel input, List<Column> columns, List<Column> origins, List<RowFilter> filters, List<Column> wanted) {
+        List<RowFilter> below = filters.stream()
+                .map(filter -> Filters.on(Layouts.corresponding(filter.columns(), columns, origins), filter))
+                .toList();
+        List<Column> picked = Layouts.corresponding(wanted, columns, origins);
+        List<Column> distinct = Layouts.union(picked, List.of());
+        return Streams.pick(open(input, below, distinct), distinct, picked);
+    }
+
+    private Sieve sieve(Rel.Sieve rel) {
+        Sharing sharing = task.sharing();
+        return sharing.findOrBuild(
+                        sharing.key(Sieve.class, rel.bits(), rel.keys(), List.of()),
+                        () -> Optional.of(new Sieve(rel.keys(), operators.open(rel.bits()))),
+                        Sieve::sizeInBytes)
+                .orElseThrow();
+    }
+
+    private BatchStream scan(Rel.Scan scan, List<RowFilter> filters, List<Column> wanted) {
+        Attempt attempt = task.attempt();
+        List<Column> layout = Layouts.only(scan.columns(), wanted);
+        Scanner scanner = Scanner.open(
+                attempt.rootOf(scan.source()),
+                attempt.plan().sources().get(scan.source()),
+                attempt.stage().splits().get(attempt.task()),
+                layout,
+                filters,
+                (query, types) -> task.slot().database().query(query, types));
+        task.add(scanner);
+        return Streams.pick(task.whileWanted(scanner), layout, wanted);
+    }
+}
