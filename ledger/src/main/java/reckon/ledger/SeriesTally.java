@@ -11,7 +11,7 @@ public final class SeriesTally {
     private SeriesTally() {}
 
     /**
-     * How many numbers a run used of each series. It takes about a second for each billion numbers.
+     * How many numbers a run used of each series. It takes a second or two for each billion numbers.
      *
      * @param drawn from one accepted attempt of each task
      * @throws ReckonException unless each series' ordinals are exactly 1 to n, from one call of next_number

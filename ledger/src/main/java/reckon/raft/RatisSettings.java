@@ -13,6 +13,8 @@ import org.apache.ratis.util.TimeDuration;
 /** Where the ledger departs from the library's defaults, and why. */
 final class RatisSettings {
     private static final int SNAPSHOT_EVERY_ENTRIES = 512;
+    /** How long a leader may be silent. Distant or overloaded coordinators need more. */
+    private static final int ELECTION_TIMEOUT_MILLIS = Integer.getInteger("reckon.electionTimeoutMillis", 250);
 
     private RatisSettings() {}
 
@@ -31,8 +33,8 @@ final class RatisSettings {
     }
 
     private static void timing(RaftProperties properties) {
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(Integer.getInteger("min", 300)));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Integer.getInteger("max", 600)));
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(ELECTION_TIMEOUT_MILLIS));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(ELECTION_TIMEOUT_MILLIS * 8 / 5));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
         // A leader that stepped down would not stand for 10 s, even if it alone has the entries needed to win.

@@ -57,6 +57,16 @@ class RestartTest {
     }
 
     @Test
+    void memberWhoseDiskFailsStopsAndThenPassesTheGateAgain() throws Exception {
+        cluster.wipe(first);
+        cluster.commit(new Command.StartSeries("late", 2));
+        awaitDetail(first, "server stopped");
+        cluster.awaitVoting();
+        cluster.stop(second);
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
     void oldDiskDoesNotElectALaggingMember() throws Exception {
         commitOnLeaderAndFirstAlone();
         cluster.stop(leader, first);

@@ -11,7 +11,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import reckon.plan.ReckonException;
 
 /** Every step by which a warehouse changes a file system. */
 final class Disk {
@@ -87,13 +86,5 @@ final class Disk {
         } catch (DirectoryNotEmptyException e) {
             return false;
         }
-    }
-
-    static ReckonException failure(String what, IOException cause) {
-        boolean full = String.valueOf(cause.getMessage()).contains("No space left");
-        return new ReckonException(
-                full ? ReckonException.Kind.DISK_FULL : ReckonException.Kind.TRANSIENT,
-                "Cannot " + what + ": " + cause,
-                cause);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 
 /** Attempts write straight into the run's staging folder, which every machine shares. */
@@ -20,7 +21,7 @@ final class FolderStaging implements Staging {
         try {
             this.folder = layout.staging(runId);
         } catch (IOException e) {
-            throw Disk.failure("find the warehouse " + layout.warehouse(), e);
+            throw ReckonException.of("find the warehouse " + layout.warehouse(), e);
         }
     }
 
@@ -34,7 +35,7 @@ final class FolderStaging implements Staging {
         try {
             disk.createFolders(folder);
         } catch (IOException e) {
-            throw Disk.failure("create " + folder, e);
+            throw ReckonException.of("create " + folder, e);
         }
         return new LocalFile(disk, folder.resolve(Names.newFile(attempt)), (path, rows) -> {
             disk.sync(path);

@@ -46,7 +46,7 @@ final class FolderWarehouse implements Warehouse {
                         place + " exists, and is not a published run. Move it away, or use another key.");
             }
         } catch (IOException e) {
-            throw Disk.failure("read " + place, e);
+            throw ReckonException.of("read " + place, e);
         }
     }
 
@@ -65,7 +65,7 @@ final class FolderWarehouse implements Warehouse {
             disk.sync(layout.warehouse());
             disk.sync(Objects.requireNonNull(layout.staging().getParent()));
         } catch (IOException e) {
-            throw Disk.failure("publish " + target, e);
+            throw ReckonException.of("publish " + target, e);
         }
     }
 
@@ -134,7 +134,7 @@ final class FolderWarehouse implements Warehouse {
                                             file.bytes()))
                                     .toList()));
         } catch (IOException e) {
-            throw Disk.failure("read " + folder, e);
+            throw ReckonException.of("read " + folder, e);
         }
     }
 
@@ -149,7 +149,7 @@ final class FolderWarehouse implements Warehouse {
             }
             return receipts;
         } catch (IOException e) {
-            throw Disk.failure("list " + layout.warehouse(), e);
+            throw ReckonException.of("list " + layout.warehouse(), e);
         }
     }
 
@@ -162,7 +162,7 @@ final class FolderWarehouse implements Warehouse {
                 }
             }
         } catch (IOException e) {
-            throw Disk.failure("collect the staged files of " + layout.warehouse(), e);
+            throw ReckonException.of("collect the staged files of " + layout.warehouse(), e);
         }
     }
 
@@ -187,7 +187,7 @@ final class FolderWarehouse implements Warehouse {
                 disk.deleteTree(probe);
             }
         } catch (IOException e) {
-            throw Disk.failure("write to the warehouse " + layout.warehouse(), e);
+            throw ReckonException.of("write to the warehouse " + layout.warehouse(), e);
         }
     }
 

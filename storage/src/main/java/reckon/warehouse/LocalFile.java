@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 
 /** An attempt's file on the local disk. It stays there only if that is where it was made durable. */
@@ -33,7 +34,7 @@ final class LocalFile implements Staging.File {
             stays = file.location().equals(path.toString());
             return file;
         } catch (IOException e) {
-            throw Disk.failure("store " + path, e);
+            throw ReckonException.of("store " + path, e);
         }
     }
 
@@ -44,7 +45,7 @@ final class LocalFile implements Staging.File {
                 disk.deleteTree(path);
             }
         } catch (IOException e) {
-            throw Disk.failure("delete " + path, e);
+            throw ReckonException.of("delete " + path, e);
         }
     }
 }

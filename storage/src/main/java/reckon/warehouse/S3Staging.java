@@ -3,6 +3,7 @@ package reckon.warehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -14,7 +15,7 @@ record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) impl
         try {
             Disk.PLAIN.createFolders(folder);
         } catch (IOException e) {
-            throw Disk.failure("create " + folder, e);
+            throw ReckonException.of("create " + folder, e);
         }
         String name = Names.newFile(attempt);
         S3Address object = layout.data(runId).resolve(Names.encode(table) + "/" + name);

@@ -85,6 +85,8 @@ final class S3Warehouse implements Warehouse {
                 tidiedRunIds.add(runId);
             } else if (fateOfRunId.apply(runId) == RunFate.FAILED) {
                 deleteAllBut(runId, List.of());
+            } else {
+                tidiedRunIds.add(runId);
             }
         }
     }

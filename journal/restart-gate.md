@@ -1,0 +1,52 @@
+# The restart gate
+
+Raft assumes that a disk never forgets. Operators restore backups and wipe folders, and in the library measurements made
+before the project began, a member with an old disk voted at once and an acknowledged entry was lost. Here that entry
+could be a range of invoice numbers. A member cannot tell that its disk is old, so every start is treated as if it were.
+
+## The rule
+
+A member joins once an entry has been committed without it. Every majority then contains another member that knows every
+entry and term that it may have forgotten. Waiting only for its log to catch up would not do: the leader that fills it
+could be a deposed one, whose term it no longer knows to be stale.
+
+With no majority running, nobody can commit that entry. Then all members report their logs, and only as many join as make
+a majority, highest first. An election needs all of their votes, so the highest log wins, and that log has every
+acknowledged entry if at most a minority of disks is old. If a member is missing, or a majority of folders is empty, the
+rest say so and wait for `recover`.
+
+The price is availability. With one of three coordinators down, restarting a second stops the ledger until the first
+returns or an operator decides. Plain Raft would go on, and would be right unless the disk is old.
+
+## How to hold a member back
+
+| Option | Verdict |
+|---|---|
+| Do not start Ratis until the gate opens (the first design) | Not built. It needs a second server on the same port, our own reader of Ratis's log, and Ratis's start-up after the wait. |
+| Start it, and pause its elections through its API | Not built. The call needs a running server, so an election can come first. |
+| Start it behind a partition of our own | Chosen. An interceptor refuses Raft's calls, a wrapper withholds its requests for votes, and one call of ours passes on the same port. |
+
+## What the library did to us
+
+- A leader never resends what a follower has acknowledged, so a rolled-back follower starves. The first design handed the
+  leadership over, which would disturb a running night. Resetting the leader's record of that follower is enough.
+- Recovery from two empty disks hung in its first test. Ratis 3.3.0 discounts votes from empty logs, so the survivor could
+  never win. We strip that field from the votes of members that have passed the gate.
+- A member that missed a forced recovery may have applied entries that the others then overwrote. So such a recovery gives
+  the ledger a new id, and a member with another id sets its log aside.
+
+## Evidence
+
+`RestartRuleTest` checks the rule on 10,000 random mixes of restarted, old and empty members. `RestartTest` runs the cases
+on Ratis. On real processes, a writer ran while we repeatedly killed between one and all members with SIGKILL, wiped or
+rolled back a minority, and started them in random order:
+
+| Members | Rounds | Wiped | Rolled back | Acknowledged entries | Lost | Slowest return of all members |
+|---|---|---|---|---|---|---|
+| 3 | 44 | 10 | 34 | 5,236 | 0 | 9.8 s |
+| 5 | 18 | 8 | 25 | 1,740 | 0 | 10.8 s |
+
+The return includes starting JVMs on a busy machine. No round needed an operator.
+
+One case is known and not handled: if every member stops during the few milliseconds in which `replace` has both the old
+and the new members in force, the rule counts only the new ones, and the majority that it lets in may be unable to elect.
