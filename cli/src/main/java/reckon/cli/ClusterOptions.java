@@ -56,10 +56,7 @@ final class ClusterOptions {
 
     Optional<LocalCluster> local() throws IOException {
         if (cluster == null) {
-            String data = System.getenv().getOrDefault("XDG_DATA_HOME", "");
-            String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
-            return Optional.of(
-                    new LocalCluster(Path.of(data.isEmpty() ? home + "/.local/share" : data, "reckon", "cluster")));
+            return Optional.of(LocalCluster.ofUser());
         }
         boolean addresses = cluster.matches("[^/]*:[0-9]+") && !Files.isDirectory(Path.of(cluster));
         return addresses ? Optional.empty() : Optional.of(new LocalCluster(Path.of(cluster)));

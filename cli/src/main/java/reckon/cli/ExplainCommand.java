@@ -1,15 +1,10 @@
 package reckon.cli;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import reckon.api.PipelineRequest;
 import reckon.coordinator.Planning;
-import reckon.input.Catalog;
-import reckon.input.LocalSite;
-import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -33,20 +28,14 @@ final class ExplainCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PipelineRequest request = planning.request(null, null, false);
+
         JsonNode explanation = cluster.cluster == null
-                ? explainHere(request, cluster.local().orElseThrow())
-                : cluster.with(ClusterOptions.PATIENCE, client -> client.post("/v1/explain", request));
+                ? planning.here(
+                        SizeOptions.asPlanned(size.orElse(LocalCluster.ofUser().size()), 1), Planning::explain)
+                : cluster.with(
+                        ClusterOptions.PATIENCE,
+                        client -> client.post("/v1/explain", planning.request(null, null, false)));
         printer.print(explanation, () -> explanation.path("text").asString());
         return Main.DONE;
-    }
-
-    private JsonNode explainHere(PipelineRequest request, LocalCluster own) {
-        Layout.Size assumed = size.orElse(own.size());
-        try (LocalSite site = new LocalSite()) {
-            Catalog catalog =
-                    Catalog.shared(site, request.input(), own.warehouse().toString());
-            return Planning.with(request, Instant.now(), catalog, SizeOptions.asPlanned(assumed), Planning::explain);
-        }
     }
 }

@@ -35,6 +35,7 @@ public final class Main {
             DemoCommand.class,
             RunCommand.class,
             ExplainCommand.class,
+            SimulateCommand.class,
             StatusCommand.class,
             OutputCommand.class,
             CancelCommand.class,

@@ -1,13 +1,20 @@
 package reckon.cli;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.api.PipelineRequest;
+import reckon.coordinator.Planning;
+import reckon.input.Catalog;
+import reckon.input.LocalSite;
+import reckon.local.LocalCluster;
+import reckon.planner.PlanOptions;
 
 /** What `run` and `explain` have in common. */
 final class PlanningOptions {
@@ -48,6 +55,16 @@ final class PlanningOptions {
 
     @Option(names = "--allow-gaps", description = "Let numbered rows reach no output.")
     boolean allowGaps;
+
+    /** Plans in this process, for a cluster that need not exist. Earlier runs are those of the user's own cluster. */
+    <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
+        PipelineRequest request = request(null, null, false);
+        try (LocalSite site = new LocalSite()) {
+            Catalog catalog = Catalog.shared(
+                    site, request.input(), LocalCluster.ofUser().warehouse().toString());
+            return Planning.with(request, Instant.now(), catalog, cluster, work);
+        }
+    }
 
     PipelineRequest request(@Nullable String key, @Nullable Instant deadline, boolean again) {
         return new PipelineRequest(

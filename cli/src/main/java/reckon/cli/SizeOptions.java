@@ -25,9 +25,9 @@ final class SizeOptions {
     @Nullable
     String workerMemory;
 
-    static PlanOptions.Cluster asPlanned(Layout.Size size) {
+    static PlanOptions.Cluster asPlanned(Layout.Size size, int workersPerMachine) {
         return new PlanOptions.Cluster(
-                size.workers(),
+                size.workers() / workersPerMachine,
                 size.workers(),
                 size.workers() * size.slots(),
                 Sizes.bytes(size.workerMemory()) / size.slots());

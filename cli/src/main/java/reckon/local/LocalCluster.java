@@ -36,6 +36,13 @@ public final class LocalCluster {
                 : folder.toAbsolutePath().normalize();
     }
 
+    /** The one in the user's data folder. */
+    public static LocalCluster ofUser() throws IOException {
+        String data = System.getenv().getOrDefault("XDG_DATA_HOME", "");
+        String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
+        return new LocalCluster(Path.of(data.isEmpty() ? home + "/.local/share" : data, "reckon", "cluster"));
+    }
+
     public Path folder() {
         return folder;
     }

@@ -6,6 +6,7 @@ import static reckon.acceptance.cluster.RunningCluster.table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -195,6 +196,26 @@ class CommandsTest {
                         "t"))
                 .containsExactly("1");
         cluster.call("cancel", "after").expect(1);
+    }
+
+    @Test
+    void explainAndSimulateNeedNoCluster() {
+        Object[] pipeline = {
+            cluster.pipeline(NUMBERED), "--input", cluster.input(), "--set", "series=X", "--workers", 6, "--json"
+        };
+        JsonNode explained = Reckon.call(
+                        RunningCluster.join(List.of("explain", "--edges", "durable", "--plan", "naive"), pipeline))
+                .expect(0)
+                .json();
+        assertThat(explained.path("rounds").asInt()).isEqualTo(2);
+        assertThat(explained.path("edges"))
+                .allSatisfy(edge -> assertThat(edge.path("mode").asString()).isEqualTo("durable"));
+
+        Object[] simulate = RunningCluster.join(List.of("simulate", "--deadline", "1m", "--nights", 3), pipeline);
+        JsonNode forecast = Reckon.call(simulate).expect(0).json();
+        assertThat(forecast.path("simulated").asBoolean()).isTrue();
+        assertThat(forecast.path("share_on_time").asDouble()).isEqualTo(1);
+        assertThat(Reckon.call(simulate).json()).isEqualTo(forecast);
     }
 
     @Test

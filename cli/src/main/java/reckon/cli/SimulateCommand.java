@@ -1,0 +1,86 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import reckon.coordinator.Planning;
+import reckon.local.Layout;
+import reckon.plan.ReckonException;
+import reckon.planner.PlanOptions;
+import reckon.simulator.ClusterModel;
+import reckon.simulator.Forecast;
+
+@Command(
+        name = "simulate",
+        description =
+                "Asks whether a pipeline would meet a deadline on a cluster of some size and failure rate. It plans from the real input and runs the real scheduler on a virtual clock, so every figure is simulated.",
+        sortOptions = false)
+final class SimulateCommand implements Callable<Integer> {
+    @Mixin
+    PlanningOptions planning;
+
+    @Mixin
+    SizeOptions size;
+
+    @Option(names = "--workers-per-machine", paramLabel = "N", description = "Workers that fail together. Default: 1.")
+    int workersPerMachine = 1;
+
+    @Option(names = "--deadline", paramLabel = "T", description = "The time that a night may take, such as 90s or 15m.")
+    @Nullable
+    String deadline;
+
+    @Option(
+            names = "--variation",
+            paramLabel = "SHARE",
+            description = "The spread of task times around their mean. Default: ${DEFAULT-VALUE}.")
+    double variation = 0.25;
+
+    @Option(
+            names = "--slow-machines",
+            paramLabel = "SHARE",
+            description = "The machines that are five times slower. Default: ${DEFAULT-VALUE}.")
+    double slowShare = 0.01;
+
+    @Option(names = "--nights", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+    int nights = 20;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The same seed replays the same nights. Default: 1.")
+    long seed = 1;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        Layout.Size workers = size.orElse(Layout.Size.forThisMachine());
+        if (workersPerMachine < 1 || workers.workers() % workersPerMachine != 0 || nights < 1) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "--workers must be a multiple of --workers-per-machine, and --nights at least 1");
+        }
+        PlanOptions.Cluster cluster = SizeOptions.asPlanned(workers, workersPerMachine);
+        ClusterModel model = ClusterModel.of(cluster.machines(), workersPerMachine, workers.slots())
+                .withNoise(variation, slowShare);
+        Forecast forecast = planning.here(cluster, bound -> forecast(bound, model));
+        printer.print(forecast, forecast::text);
+        return Main.DONE;
+    }
+
+    private Forecast forecast(Planning bound, ClusterModel model) {
+        ZonedDateTime now = ZonedDateTime.now(ZoneId.systemDefault());
+        double seconds = deadline == null
+                ? Double.POSITIVE_INFINITY
+                : Duration.between(now.toInstant(), Deadline.parse(deadline, now))
+                                .toMillis()
+                        / 1000.0;
+        return Forecast.of(
+                bound.plan().plan(),
+                new Forecast.Question(model, bound.options().failuresPerWorkerHour(), seconds, nights, seed));
+    }
+}

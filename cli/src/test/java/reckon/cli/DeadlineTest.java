@@ -1,0 +1,36 @@
+package reckon.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.ZonedDateTime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DeadlineTest {
+    private static final ZonedDateTime NOW = ZonedDateTime.parse("2027-01-04T23:00+01:00[Europe/Berlin]");
+
+    @ParameterizedTest
+    @CsvSource({
+        "90, 2027-01-04T22:01:30Z",
+        "1.5s, 2027-01-04T22:00:01.500Z",
+        "15m, 2027-01-04T22:15:00Z",
+        "2h, 2027-01-05T00:00:00Z",
+        "23:30, 2027-01-04T22:30:00Z",
+        "06:00, 2027-01-05T05:00:00Z",
+        "2027-01-05T06:00, 2027-01-05T05:00:00Z",
+        "2027-01-05T06:00Z, 2027-01-05T06:00:00Z",
+        "2027-01-05T06:00-05:00, 2027-01-05T11:00:00Z"
+    })
+    void reads(String text, String instant) {
+        assertThat(Deadline.parse(text, NOW)).isEqualTo(instant);
+    }
+
+    @Test
+    void refusesWithExamples() {
+        assertThatThrownBy(() -> Deadline.parse("soon", NOW))
+                .hasMessageContaining("'soon'")
+                .hasMessageContaining("06:00");
+    }
+}
