@@ -69,6 +69,17 @@ final class Masks {
 
     /** A step is 1 for a column, and 0 for a constant, which has one row. */
     static byte[] compare(int outcomes, Vector left, int leftStep, Vector right, int rightStep, int rows) {
+        boolean equality = outcomes == outcomes(Comparison.EQUAL);
+        if (equality
+                && leftStep > rightStep
+                && left instanceof Bytes strings
+                && right instanceof Bytes word
+                && strings.nulls() == null
+                && !word.isNull(0)) {
+            // Most strings differ from a constant in their length alone.
+            return holding(
+                    strings, rows, Arrays.copyOfRange(word.data(), word.offsets()[0], word.offsets()[1]), true, true);
+        }
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
             mask[i] = outcome(outcomes, Integer.signum(Values.compare(left, i * leftStep, right, i * rightStep)));

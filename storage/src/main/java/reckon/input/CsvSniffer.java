@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
@@ -80,7 +81,7 @@ final class CsvSniffer {
                 sniffed = file.localPath(List.of(new ByteRange(0, file.size())));
                 arguments.put("compression", Sql.literal(csv.compression()));
             }
-            return layout(sniff(sniffed, head, arguments), sample, head);
+            return layout(belowTitle(sniff(sniffed, head, arguments), sniffed, head, arguments), sample, head);
         } finally {
             Scratch.delete(sample);
         }
@@ -115,15 +116,32 @@ final class CsvSniffer {
         }
     }
 
-    /** Only a title or blank lines may be skipped: lines with one field at most. */
+    /** A spreadsheet pads its title with delimiters, and the sniffer then takes the title for the header. */
+    private Sniff belowTitle(Sniff sniff, Path sample, String head, SortedMap<String, String> arguments) {
+        long titles = titleLines(sniff, head);
+        if (titles <= sniff.skip()
+                || sniff.names().size() < 3
+                || !sniff.header()
+                || given.containsKey("skip")
+                || given.containsKey("header")) {
+            return sniff;
+        }
+        SortedMap<String, String> below = new TreeMap<>(arguments);
+        below.put("skip", Long.toString(titles));
+        return attempt(sample, below).filter(Sniff::header).orElse(sniff);
+    }
+
+    /** The lines at the top that have a first field at most. */
+    private static long titleLines(Sniff sniff, String head) {
+        return head.lines()
+                .takeWhile(line -> line.split(Pattern.quote(sniff.delimiter())).length <= 1)
+                .count();
+    }
+
     private boolean isCredible(Sniff sniff, String head) {
         boolean skipsOnlyTitles = given.containsKey("skip")
-                || head.lines()
-                        .limit(sniff.skip())
-                        .allMatch(line -> sniff.header()
-                                && Stream.of(line.split("\\Q" + sniff.delimiter()))
-                                                .count()
-                                        <= 1);
+                || sniff.skip() == 0
+                || (sniff.header() && sniff.skip() <= titleLines(sniff, head));
         boolean missesDelimiter = !given.containsKey("delim")
                 && sniff.names().size() == 1
                 && head.lines().findFirst().orElse("").matches("[^\"]*[,;|\t].*|\".*\"[,;|\t].*");

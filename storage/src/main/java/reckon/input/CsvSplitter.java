@@ -1,5 +1,7 @@
 package reckon.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -79,7 +81,7 @@ final class CsvSplitter {
                     found[++last] = at;
                 } else if (text[at] == '\n') {
                     found[++last] = at > from && text[at - 1] == '\r' ? at - 1 : at;
-                    return finish(first, last, at + 1);
+                    return finish(text, first, last, at + 1);
                 } else if (text[at] == '"' && contentStart(text, found[last] + 1, to) == at + 1) {
                     nextBlock = afterQuoted(text, at + 1, to);
                     break;
@@ -125,10 +127,11 @@ final class CsvSplitter {
         return Math.min(next, to);
     }
 
-    private int finish(int first, int last, int next) {
+    private int finish(byte[] text, int first, int last, int next) {
         checkLength(next);
         int fields = last - first;
-        boolean blank = fields == 1 && columns > 1 && marks[last] == recordStart;
+        boolean blank =
+                fields == 1 && columns > 1 && new String(text, recordStart, next - recordStart, ISO_8859_1).isBlank();
         // Spreadsheets leave empty fields at the end of a line.
         boolean fits = fields >= columns && marks[last] - marks[first + columns] == fields - columns;
         if (!fits && !blank) {

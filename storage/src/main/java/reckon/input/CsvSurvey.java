@@ -125,7 +125,12 @@ final class CsvSurvey {
             Layout layout = layouts.get(i);
             byPath.put(files.get(i).entry().path(), layout);
             if ("true".equals(layout.options().get("header"))) {
-                byHeader.putIfAbsent(files.get(i).header(dialectOf(layout).leadingLines()), layout);
+                // One file whose text happens to look quoted with apostrophes must not speak for the others.
+                byHeader.merge(
+                        files.get(i).header(dialectOf(layout).leadingLines()),
+                        layout,
+                        (first, later) ->
+                                !dialectOf(first).plain() && dialectOf(later).plain() ? later : first);
             } else if (headless == null) {
                 headless = layout;
             }

@@ -44,12 +44,19 @@ final class ParquetPieces implements Pieces {
             return new ParquetRows(file, groups, columns, workspace);
         }
         return new QueryRows(() -> queries.query(
-                "SELECT " + Sql.commas(wanted, ParquetPieces::cast) + " FROM " + table(first, end, columns),
+                "SELECT " + Sql.commas(wanted, this::cast) + " FROM " + table(first, end, columns),
                 wanted.stream().map(StoredColumn::type).toList()));
     }
 
-    private static String cast(StoredColumn column) {
-        return "CAST(#" + (column.position() + 1) + " AS " + column.type().sql() + ")";
+    private String cast(StoredColumn column) {
+        String value = "#" + (column.position() + 1);
+        ParquetColumn.Flat flat = footer.columns().get(column.position()).flat();
+        if (flat != null && flat.stored() == ParquetColumn.Stored.NANOSECONDS) {
+            String loss = "in column " + column.name() + ", an instant has nanoseconds, which TIMESTAMPTZ cannot hold";
+            value = "CASE WHEN epoch_ns(%s) %% 1000 <> 0 THEN error(%s) ELSE %1$s END"
+                    .formatted(value, Sql.literal(loss));
+        }
+        return "CAST(" + value + " AS " + column.type().sql() + ")";
     }
 
     private boolean isOurs(List<RowGroup> groups, List<StoredColumn> wanted) {

@@ -11,6 +11,7 @@ import reckon.input.InputSite.SurveyedFile;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
 import reckon.parquet.ParquetColumn;
+import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -69,14 +70,13 @@ final class ParquetSurvey {
         List<Layout.Field> named = isPlain(columns)
                 ? columns.stream().map(ParquetSurvey::fieldOf).toList()
                 : Failures.reading(first.entry().path(), () -> describe(first));
+        int withRows =
+                (int) files.stream().filter(file -> file.footer().rows() > 0).count();
         List<Layout.Field> fields = new ArrayList<>();
         for (int position = 0; position < columns.size(); position++) {
             Layout.Field field = named.get(position);
             fields.add(new Layout.Field(
-                    field.name(),
-                    field.type(),
-                    field.votes() * files.size(),
-                    storedBytes(files, columns.get(position))));
+                    field.name(), field.type(), field.votes() * withRows, storedBytes(files, columns.get(position))));
         }
         return new Layout(fields, options, null);
     }
@@ -106,10 +106,20 @@ final class ParquetSurvey {
                     Sql.literal(Glob.escape(file.localPath(List.of(footer)).toString()));
             String arguments = Layout.arguments(options);
             return database.rows("DESCRIBE FROM read_parquet(" + path + arguments + ")").stream()
-                    .map(row -> row.get(1).equals("\"NULL\"")
-                            ? new Layout.Field(row.getFirst(), Type.INTEGER, 0, 0)
-                            : new Layout.Field(row.getFirst(), database.type(row.get(1)), 1, 0))
+                    .map(row -> fieldOf(row.get(0), row.get(1)))
                     .toList();
+        }
+    }
+
+    private Layout.Field fieldOf(String name, String type) {
+        try {
+            return switch (type) {
+                case "\"NULL\"" -> new Layout.Field(name, Type.INTEGER, 0, 0);
+                case "TIMESTAMPTZ_NS" -> new Layout.Field(name, Type.of(Type.Kind.TIMESTAMPTZ), 1, 0);
+                default -> new Layout.Field(name, database.type(type), 1, 0);
+            };
+        } catch (ReckonException e) {
+            throw new ReckonException(e.kind(), "in column " + name + ", " + e.getMessage(), e);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import reckon.plan.Json;
 import reckon.plan.Source;
 import reckon.sql.Sql;
@@ -20,9 +21,11 @@ final class Pins {
     private static final int RADIX = 36;
     private static final int LAYOUT_DIGITS = 4;
     private static final int TIME_DIGITS = 9;
+    private static final int MAX_DECODED = 256;
+    /** Every task of a run needs the same few layouts. */
+    private static final Map<String, Layout> DECODED = new ConcurrentHashMap<>();
 
     private final Source source;
-    private final Map<Integer, Layout> layouts = new HashMap<>();
 
     Pins(Source source) {
         this.source = source;
@@ -52,9 +55,7 @@ final class Pins {
         Source.PinnedFile pinned = source.files().get(file);
         int start = file * (LAYOUT_DIGITS + TIME_DIGITS);
         int time = start + LAYOUT_DIGITS;
-        Layout layout = layouts.computeIfAbsent(
-                Integer.parseInt(entry(FILES), start, time, RADIX),
-                number -> Json.TEXT.readValue(entry(LAYOUT + number), Layout.class));
+        Layout layout = decode(entry(LAYOUT + Integer.parseInt(entry(FILES), start, time, RADIX)));
         SortedMap<String, String> constants = new TreeMap<>();
         if (Boolean.parseBoolean(entry(HIVE))) {
             HivePartitions.valuesOf(pinned.path()).forEach((name, value) -> constants.put(Layout.keyOf(name), value));
@@ -66,6 +67,13 @@ final class Pins {
         long modifiedMillis = Long.parseLong(entry(FILES), time, time + TIME_DIGITS, RADIX);
         return new Pin(
                 source.spec().format(), pinned, modifiedMillis, layout, constants, Boolean.parseBoolean(entry(UNION)));
+    }
+
+    private static Layout decode(String json) {
+        if (DECODED.size() > MAX_DECODED) {
+            DECODED.clear();
+        }
+        return DECODED.computeIfAbsent(json, _ -> Json.TEXT.readValue(json, Layout.class));
     }
 
     private String entry(String key) {

@@ -23,7 +23,8 @@ public final class Scanner implements BatchStream {
     private final List<Split> splits;
     private final Selection selection;
     private final Queries queries;
-    private final Workspace workspace = new Workspace();
+    private final Workspace workspace = Workspace.acquire();
+    private boolean closed;
     private int position;
     private @Nullable OpenSplit current;
     /** Opened early, so that its first bytes are on their way while the current split is decoded. */
@@ -131,6 +132,11 @@ public final class Scanner implements BatchStream {
                 OpenSplit _ = following) {
             current = null;
             following = null;
+            position = splits.size();
+            if (!closed) {
+                closed = true;
+                workspace.release();
+            }
         }
     }
 }

@@ -1,38 +1,37 @@
 package reckon.input;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicLong;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
 import org.slf4j.LoggerFactory;
 import reckon.plan.ReckonException;
 
 /** This process's private folder for samples, and for copies of objects that DuckDB has to read. */
 final class Scratch {
-    static final Path FOLDER = createFolder();
+    /** Made only when a file needs it, so that a worker that is killed leaves nothing behind. */
+    static final Path FOLDER =
+            Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath().resolve("reckon-input-" + UUID.randomUUID());
 
-    private static final AtomicLong FILES = new AtomicLong();
+    private static boolean created;
+    private static long files;
 
     private Scratch() {}
 
-    private static Path createFolder() {
-        try {
-            Path folder = Files.createTempDirectory("reckon-input-").toRealPath();
-            folder.toFile().deleteOnExit();
-            return folder;
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot create a temporary folder", e);
-        }
-    }
-
     /** A name that nothing else has. The caller deletes the file. */
-    static Path newPath(String suffix) {
+    static synchronized Path newPath(String suffix) {
         try {
             // A cleaner of temporary folders may have removed it while the process was idle.
-            return Files.createDirectories(FOLDER).resolve(FILES.incrementAndGet() + suffix);
+            if (!created || !Files.isDirectory(FOLDER)) {
+                Files.createDirectory(
+                        FOLDER, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+                FOLDER.toFile().deleteOnExit();
+                created = true;
+            }
+            return FOLDER.resolve(++files + suffix);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw ReckonException.of("create " + FOLDER, e);
         }
     }
 

@@ -74,7 +74,7 @@ final class FixedValues implements Values {
             case UINT32 -> addInts(bytes, start, indexes, count, 0xffffffffL);
             case INT64 -> addLongs(bytes, start, indexes, count);
             case BIG_ENDIAN -> addBigEndian(bytes, start, indexes, count);
-            case FLOAT, MILLISECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, count);
+            case FLOAT, MILLISECONDS, NANOSECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, count);
         }
         added += count;
     }
@@ -117,11 +117,19 @@ final class FixedValues implements Values {
                 long days = intAt(bytes, at + Long.BYTES) - JULIAN_DAY_OF_1970;
                 low[added + i] = Math.multiplyExact(days, MICROSECONDS_A_DAY) + longAt(bytes, at) / 1000;
             } else {
-                long milliseconds = longAt(bytes, at);
-                boolean infinite = milliseconds == Long.MAX_VALUE || milliseconds == -Long.MAX_VALUE;
-                low[added + i] = infinite ? milliseconds : Math.multiplyExact(milliseconds, 1000);
+                low[added + i] = microseconds(longAt(bytes, at));
             }
         }
+    }
+
+    private long microseconds(long ticks) {
+        if (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) {
+            return ticks;
+        }
+        if (stored == Stored.NANOSECONDS && ticks % 1000 != 0) {
+            throw new MalformedParquetException("an instant has nanoseconds, which TIMESTAMPTZ cannot hold");
+        }
+        return stored == Stored.NANOSECONDS ? ticks / 1000 : Math.multiplyExact(ticks, 1000);
     }
 
     @Override

@@ -23,6 +23,8 @@ public record ParquetColumn(
         INT64,
         FLOAT,
         MILLISECONDS,
+        /** Instants, which plans hold in microseconds. pandas writes these. */
+        NANOSECONDS,
         INT96,
         BIG_ENDIAN,
         BYTES

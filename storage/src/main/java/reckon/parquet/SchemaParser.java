@@ -189,7 +189,7 @@ final class SchemaParser {
         return switch (unit) {
             case MILLIS -> as(kind, Stored.MILLISECONDS);
             case MICROS -> as(kind, Stored.INT64);
-            case NANOS -> utc ? null : as(Kind.TIMESTAMP_NS, Stored.INT64);
+            case NANOS -> utc ? as(kind, Stored.NANOSECONDS) : as(Kind.TIMESTAMP_NS, Stored.INT64);
             default -> null;
         };
     }
@@ -216,7 +216,7 @@ final class SchemaParser {
         int bytes = switch (stored) {
             case BIT, BYTES -> 0;
             case INT32, UINT32, FLOAT -> Integer.BYTES;
-            case INT64, MILLISECONDS -> Long.BYTES;
+            case INT64, MILLISECONDS, NANOSECONDS -> Long.BYTES;
             case INT96 -> Long.BYTES + Integer.BYTES;
             case BIG_ENDIAN -> width;
         };

@@ -2,6 +2,8 @@ package reckon.parquet;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 
 /**
  * The buffers that one thread's column readers share. A reader gives its page back as soon as it has passed the last
@@ -9,11 +11,28 @@ import java.util.Deque;
  */
 public final class Workspace {
     private static final int MAX_IDLE_PAGES = 64;
+    private static final int MAX_KEPT_BYTES = 16 << 20;
+    /** A task reads only a few row groups, so new buffers for each would be a noticeable part of its work. */
+    private static final BlockingDeque<Workspace> KEPT = new LinkedBlockingDeque<>(64);
 
     private final Deque<byte[]> idlePages = new ArrayDeque<>();
     private byte[] stored = new byte[0];
     private int[] indexes = new int[0];
     private int[] codes = new int[0];
+
+    private Workspace() {}
+
+    public static Workspace acquire() {
+        Workspace kept = KEPT.pollFirst();
+        return kept == null ? new Workspace() : kept;
+    }
+
+    /** Called once, when no reader uses it any more. */
+    public void release() {
+        if (stored.length + idlePages.stream().mapToLong(page -> page.length).sum() <= MAX_KEPT_BYTES) {
+            var _ = KEPT.offerFirst(this);
+        }
+    }
 
     /** For a page as the file has it. Valid until the next call. */
     byte[] stored(int bytes) {

@@ -3,16 +3,23 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
+import reckon.warehouse.Warehouse;
 
 class BucketInputTest extends InputFixture {
     private S3Store s3;
@@ -39,6 +46,21 @@ class BucketInputTest extends InputFixture {
 
         upload(input.copy(rows.formatted(6), "d=2/b." + format));
         assertFails(DATA, () -> scan(source, "i"), "d=2/b." + format, "changed");
+    }
+
+    @Test
+    void aPublishedSourceHasOnlyTheFilesThatManifestsName() throws Exception {
+        S3Address data = new S3Address(root.bucket(), root.key() + ".data/run-1/lines/");
+        Path file = input.copy("SELECT 7 AS id", "a.parquet");
+        s3.upload(file, new S3Address(data.bucket(), data.key() + "won.parquet"));
+        s3.upload(file, new S3Address(data.bucket(), data.key() + "lost.parquet"));
+        Receipt receipt =
+                new Receipt("ledger", 1, "run-1", "monday", "digest", false, 0, new TreeMap<>(), new TreeMap<>(), "{}");
+        OutputFile won = new OutputFile("lines", data + "won.parquet", 1, Files.size(file));
+        Warehouse.open(root.toString(), s3).publish(new Publication(receipt, List.of(won)));
+        Source source =
+                pin(new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), new TreeMap<>(), true));
+        assertThat(scan(source)).containsExactly("7");
     }
 
     private void upload(Path file) throws Exception {

@@ -57,7 +57,7 @@ class ChangingFilesTest extends InputFixture {
 
     @Test
     void noRowsAddNothingAndNoBytesOfParquetAreReported() throws Exception {
-        input.copy("SELECT 'x' AS other WHERE false", "a.parquet");
+        input.copy("SELECT 'x' AS other, true AS a WHERE false", "a.parquet");
         assertThat(input.scan(input.assertReadsAsStock("a.parquet"))).isEmpty();
         input.copy("SELECT 1 AS a", "b.parquet");
         assertThat(input.scan(input.pin("*.parquet"))).containsExactly("1");

@@ -46,6 +46,7 @@ class CsvScanTest extends InputFixture {
         input.write("d.csv.gz", gzip(CLEAN));
         input.write("e.csv", "KG|id|note\n2.5|1|\"two\nlines\"\n|2|Köln\n");
         input.write("f.csv", "Depot 7\n\n" + CLEAN);
+        input.write("f2.csv", "Depot 7,,\n,,\n" + CLEAN + "  \n");
         input.write("0 header only.csv", "note,kg,id");
         input.write("1 empty.csv", "");
         for (int copy = 0; copy < 20; copy++) {
@@ -56,7 +57,7 @@ class CsvScanTest extends InputFixture {
         assertThat(Input.schema(source)).containsExactly("id BIGINT", "note VARCHAR", "kg DOUBLE");
         List<String> clean = input.expected(source, "VALUES (1, E'two\\nlines', 2.5), (2, 'Köln', NULL)");
         assertThat(input.scan(source))
-                .isEqualTo(Collections.nCopies(26, clean).stream()
+                .isEqualTo(Collections.nCopies(27, clean).stream()
                         .flatMap(List::stream)
                         .toList());
     }

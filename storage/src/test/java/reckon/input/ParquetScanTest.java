@@ -104,6 +104,17 @@ class ParquetScanTest extends InputFixture {
         assertThat(input.scan(source, name)).hasSize(10_000).startsWith("0", "-1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"snappy", "brotli"})
+    void readsInstantsInNanosecondsUnlessDigitsWouldBeLost(String codec) throws Exception {
+        String query =
+                "SELECT TIMESTAMPTZ_NS '1970-01-01 00:00:00.000002+00' AS coarse, TIMESTAMPTZ_NS '1970-01-01 00:00:00.000002001+00' AS fine";
+        input.copy(query, "a.parquet", "COMPRESSION " + codec);
+        Source source = input.pin("a.parquet");
+        assertThat(input.scan(source, "coarse")).containsExactly("2");
+        assertFails(ReckonException.Kind.DATA, () -> input.scan(source, "fine"), "a.parquet", "fine", "nanoseconds");
+    }
+
     @Test
     void countsRowsWithoutReadingAColumn() throws Exception {
         input.copy("FROM range(3)", "a.parquet");
