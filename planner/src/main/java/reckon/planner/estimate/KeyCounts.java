@@ -20,12 +20,14 @@ final class KeyCounts {
     /** A key that was sampled less often than this may just have been lucky. */
     private static final int MIN_HOT_ROWS = 16;
 
-    private final List<Source> sources;
+    /** By source. Summing thousands of files at each use took most of the planning time. */
+ private final double[] sourceRows;
+
     private final Statistics statistics;
     private final JoinedFields joined;
 
     KeyCounts(List<Source> sources, Statistics statistics, JoinedFields joined) {
-        this.sources = sources;
+        sourceRows = sources.stream().mapToDouble(Source::rows).toArray();
         this.statistics = statistics;
         this.joined = joined;
     }
@@ -161,7 +163,7 @@ final class KeyCounts {
     }
 
     private double rows(int source) {
-        return (double) sources.get(source).rows();
+        return sourceRows[source];
     }
 
     private static Map<Rows, List<Column>> bySource(Estimate estimate, List<Column> keys) {
