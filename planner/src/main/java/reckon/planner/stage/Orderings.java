@@ -58,8 +58,7 @@ final class Orderings {
         boolean stays = !context.hasBarriers()
                 && context.grouping().isGrouped(input, window.keys())
                 && (small || input.tasks() > 1);
-        Optional<WindowFormulas> formulas =
-                stays || small || !window.keys().isEmpty() ? Optional.empty() : WindowFormulas.of(window, graph);
+        Optional<WindowFormulas> formulas = stays || small ? Optional.empty() : WindowFormulas.of(window, graph);
         if (formulas.isPresent()) {
             return new Placed(
                     new SpreadWindow(context, window, formulas.get(), partitions).place(input, what),
