@@ -1,0 +1,76 @@
+package reckon.acceptance.faults;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
+/** One thing that a client sent or saw, or that the harness did. Times are microseconds of one monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+sealed interface Event {
+    /** From just before a request was sent until just after its answer came. */
+    record Span(long start, long end) {
+        boolean precedes(Span other) {
+            return end < other.start;
+        }
+
+        boolean contains(Span other) {
+            return start <= other.start && other.end <= end;
+        }
+    }
+
+    record Numbers(long first, long last) {}
+
+    /** A run as the API describes it. */
+    record Run(String key, String id, String state, SortedMap<String, Numbers> series, String error) {
+        static Run of(JsonNode run) {
+            SortedMap<String, Numbers> series = new TreeMap<>();
+            run.path("series")
+                    .forEachEntry((name, drawn) -> series.put(
+                            name,
+                            new Numbers(
+                                    drawn.path("first").asLong(),
+                                    drawn.path("last").asLong())));
+            return new Run(
+                    run.path("key").asString(),
+                    run.path("run_id").asString(),
+                    run.path("state").asString(),
+                    series,
+                    run.path("error").asString(""));
+        }
+
+        boolean committed() {
+            return state.equals("committed") || state.equals("published");
+        }
+    }
+
+    record Submitted(long at, Job job) implements Event {}
+
+    /** What the client of a job was told. A wait by run id may lag, so this is never held to be fresh. */
+    record Told(Span span, Job job, Run run) implements Event {}
+
+    record Refused(Span span, Job job, String reason) implements Event {}
+
+    /** No majority answered, or the cluster could not admit the job just then. */
+    record Unanswered(Span span, Job job, String reason) implements Event {}
+
+    record Cancelled(Span span, Run run) implements Event {}
+
+    record Status(Span span, String coordinator, List<Run> runs, SortedMap<String, Long> series) implements Event {}
+
+    /** @param files their paths within the run's folder; empty if the coordinator knew of no output */
+    record Output(Span span, String coordinator, String key, SortedSet<String> files) implements Event {}
+
+    /** The warehouse as a reader found it: for each key, each file's path within the run's folder and its checksum. */
+    record Listing(Span span, SortedMap<String, SortedMap<String, Long>> runs) implements Event {}
+
+    record Fault(long at, String what) implements Event {}
+
+    /** Throughout the span this coordinator was down, or could exchange no packet with any other. */
+    record Alone(Span span, String coordinator) implements Event {}
+
+    /** Throughout the span every coordinator was alone. */
+    record Outage(Span span) implements Event {}
+}

@@ -1,0 +1,145 @@
+package reckon.acceptance.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.FileUtils;
+
+/** Does things to a cluster, and records them with the spans in which coordinators had no majority. For one thread. */
+final class Faults {
+    private interface Change {
+        void apply() throws IOException;
+    }
+
+    private record Cut(int from, int to) {}
+
+    private final Cluster cluster;
+    private final History history;
+    private final Set<Cut> cuts = new HashSet<>();
+    private List<Node> alone = List.of();
+    private long aloneSince;
+
+    Faults(Cluster cluster, History history) {
+        this.cluster = cluster;
+        this.history = history;
+    }
+
+    void kill(List<Node> nodes) {
+        change("kill " + nodes, () -> nodes.stream().filter(Node::isStarted).forEach(Node::kill));
+    }
+
+    void pause(List<Node> nodes) {
+        change("pause " + nodes, () -> nodes.stream().filter(Node::isAwake).forEach(Node::pause));
+    }
+
+    /** Wakes those that are paused and starts those that are down, without waiting for them. */
+    void revive(List<Node> nodes) {
+        change("revive " + nodes, () -> {
+            for (Node node : nodes) {
+                if (node.isPaused()) {
+                    node.resume();
+                } else if (!node.isStarted()) {
+                    node.start();
+                }
+            }
+        });
+    }
+
+    /** Kills them and empties their disks. */
+    void wipe(List<Node> nodes) {
+        kill(nodes);
+        change("wipe " + nodes, () -> {
+            for (Node node : nodes) {
+                FileUtils.deleteDirectory(node.folder.toFile());
+            }
+        });
+    }
+
+    /** Copies the node's folder as a snapshot of its disk would. */
+    void backUp(Node node) {
+        boolean awake = node.isAwake();
+        pause(List.of(node));
+        change("back up " + node, () -> {
+            FileUtils.deleteDirectory(backupOf(node).toFile());
+            FileUtils.copyDirectory(node.folder.toFile(), backupOf(node).toFile());
+        });
+        revive(awake ? List.of(node) : List.of());
+    }
+
+    /** Kills it and puts back the folder of its last backup. */
+    void rollBack(Node node) {
+        wipe(List.of(node));
+        change("roll back " + node, () -> FileUtils.copyDirectory(backupOf(node).toFile(), node.folder.toFile()));
+    }
+
+    /** What the machines of the first nodes send to those of the others vanishes. Clients still reach all. */
+    void cutOneWay(List<Node> from, List<Node> to) {
+        change("cut " + from + " -> " + to, () -> {
+            for (Node sender : from) {
+                for (Node receiver : to) {
+                    if (sender.machine != receiver.machine && cuts.add(new Cut(sender.machine, receiver.machine))) {
+                        cluster.network.cut(sender.machine, receiver.machine);
+                    }
+                }
+            }
+        });
+    }
+
+    /** Parts these nodes from all others, both ways. */
+    void isolate(List<Node> side) {
+        List<Node> others =
+                cluster.nodes().stream().filter(node -> !side.contains(node)).toList();
+        cutOneWay(side, others);
+        cutOneWay(others, side);
+    }
+
+    /** Returns how many packets the cuts dropped. */
+    long heal() {
+        AtomicLong dropped = new AtomicLong();
+        change("heal", () -> {
+            dropped.set(cluster.network.heal());
+            cuts.clear();
+        });
+        return dropped.get();
+    }
+
+    /** Ends every fault, and waits until all nodes take part again. */
+    void calm() {
+        heal();
+        revive(cluster.nodes());
+        cluster.awaitReady();
+    }
+
+    /** A span ends before a change and begins after it, so it never claims more than is certain. */
+    private void change(String what, Change change) {
+        Event.Span span = history.since(aloneSince);
+        alone.forEach(node -> history.add(new Event.Alone(span, node.id)));
+        if (alone.containsAll(cluster.coordinators)) {
+            history.add(new Event.Outage(span));
+        }
+        history.add(new Event.Fault(history.now(), what));
+        try {
+            change.apply();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        alone = cluster.coordinators.stream()
+                .filter(node -> cluster.followersOf(node).stream().noneMatch(other -> areInTouch(node, other)))
+                .toList();
+        aloneSince = history.now();
+    }
+
+    private boolean areInTouch(Node one, Node other) {
+        boolean parted = cuts.contains(new Cut(one.machine, other.machine))
+                && cuts.contains(new Cut(other.machine, one.machine));
+        return one.isAwake() && other.isAwake() && !parted;
+    }
+
+    private static Path backupOf(Node node) {
+        return node.folder.resolveSibling(node.id + ".backup");
+    }
+}

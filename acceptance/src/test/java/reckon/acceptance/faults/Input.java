@@ -1,0 +1,54 @@
+package reckon.acceptance.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import org.apache.commons.io.FileUtils;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.example.Night;
+import reckon.example.NightWriter;
+import reckon.local.Installation;
+import reckon.sql.Sql;
+
+/** The files that every trial reads, made once for all tests. */
+final class Input {
+    static final Path TRIALS = Installation.home().resolve("acceptance/target/faults");
+    static final int ORDER_FILES = 24;
+    private static final int ORDERS_A_FILE = 25_000;
+    private static final int EVENTS = 300_000;
+    private static boolean made;
+
+    private Input() {}
+
+    static synchronized Path folder() throws IOException {
+        Path folder = TRIALS.resolve("input");
+        if (!made) {
+            FileUtils.deleteDirectory(folder.toFile());
+            NightWriter.write(
+                    new Night(EVENTS, 1, LocalDate.parse(Night.USUAL_DAY)),
+                    folder,
+                    NightWriter.Format.PARQUET,
+                    NightWriter.Share.WHOLE);
+            for (int file = 0; file < ORDER_FILES; file++) {
+                writeOrders(orders(folder, file), (long) file * ORDERS_A_FILE);
+            }
+            made = true;
+        }
+        return folder;
+    }
+
+    static Path orders(Path folder, int file) {
+        return folder.resolve("orders/" + file + ".parquet");
+    }
+
+    static void writeOrders(Path file, long firstId) throws IOException {
+        Files.createDirectories(file.getParent());
+        RunningCluster.rows("""
+                COPY (SELECT id, order_id, CAST(hash(id, 2) %% 5 AS INTEGER) AS revision,
+                             CASE WHEN order_id %% 5 = 0 THEN 0 ELSE order_id %% 20011 END AS customer,
+                             CAST(hash(id, 3) %% 100000 AS BIGINT) AS cents, md5(CAST(id AS VARCHAR)) AS note
+                      FROM (SELECT range AS id, CAST(hash(range, 1) %% 900000 AS BIGINT) AS order_id FROM range(%d, %d)))
+                TO %s""".formatted(firstId, firstId + ORDERS_A_FILE, Sql.literal(file.toString())));
+    }
+}

@@ -1,0 +1,138 @@
+package reckon.acceptance.faults;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+
+/**
+ * A network namespace for each machine, joined by a bridge in one more. Every filter lives inside them; the test's own
+ * machine gets one link to the bridge, for the clients. They have no names and are held open by processes that end with
+ * this JVM, so none is left behind.
+ */
+final class Namespaces implements Network {
+    /** Set aside for tests of networks, and never routed. */
+    private static final String RANGE = "198.18.";
+
+    private static final String FILTER =
+            "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }";
+    private static final Pattern DROPPED = Pattern.compile("packets (\\d+)");
+
+    private final Process hub = newNamespace();
+    private final Map<Integer, Process> machines = new TreeMap<>();
+    private final Set<Integer> filtering = new TreeSet<>();
+    private final int subnet = freeSubnet();
+
+    Namespaces() {
+        script(hub, "ip link add name hub type bridge; ip link set dev hub up");
+        String link = clientLink();
+        Shell.run(List.of("sh", "-ec"), """
+                ip link add name %1$s type veth peer name clients netns %2$d
+                ip address add %3$s/24 dev %1$s
+                ip link set dev %1$s up""".formatted(link, hub.pid(), host(1)));
+        script(hub, "ip link set dev clients master hub up");
+    }
+
+    /** Why namespaces cannot be used here. */
+    static Optional<String> obstacle() {
+        try {
+            Shell.run(List.of("unshare", "--net", "sh", "-ec"), """
+                    ip link add name hub type bridge; ip link add name one type veth peer name two; nft '%s'""".formatted(FILTER));
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of("cuts need root, iproute2 and nftables: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public String host(int machine) {
+        return RANGE + subnet + "." + machine;
+    }
+
+    @Override
+    public List<String> enter(int machine) {
+        return inside(machines.computeIfAbsent(machine, this::newMachine));
+    }
+
+    @Override
+    public void cut(int from, int to) {
+        Shell.run(enter(to), "nft", "add rule ip cuts input ip saddr " + host(from) + " counter drop");
+        filtering.add(to);
+    }
+
+    @Override
+    public long heal() {
+        long dropped = 0;
+        for (int machine : filtering) {
+            dropped += DROPPED.matcher(Shell.run(enter(machine), "nft", "list chain ip cuts input"))
+                    .results()
+                    .mapToLong(found -> Long.parseLong(found.group(1)))
+                    .sum();
+            Shell.run(enter(machine), "nft", "flush chain ip cuts input");
+        }
+        filtering.clear();
+        return dropped;
+    }
+
+    @Override
+    public void close() {
+        machines.values().forEach(Process::destroyForcibly);
+        hub.destroyForcibly();
+    }
+
+    private Process newMachine(int machine) {
+        Process holder = newNamespace();
+        script(
+                hub,
+                "ip link add name m%1$d type veth peer name eth0 netns %2$d; ip link set dev m%1$d master hub up"
+                        .formatted(machine, holder.pid()));
+        script(
+                holder,
+                "ip address add %s/24 dev eth0; ip link set dev eth0 up; ip link set dev lo up; nft '%s'"
+                        .formatted(host(machine), FILTER));
+        return holder;
+    }
+
+    private String clientLink() {
+        return "reckon" + subnet;
+    }
+
+    private static int freeSubnet() {
+        String routes = Shell.run(List.of(), "ip", "route");
+        return ThreadLocalRandom.current()
+                .ints(1000, 0, 256)
+                .filter(subnet -> !routes.contains(RANGE + subnet + "."))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Returns once the holder is inside, so that nothing meant for the namespace can reach this machine's own. */
+    private static Process newNamespace() {
+        try {
+            Process holder = new ProcessBuilder("unshare", "--net", "sh", "-c", "echo; exec cat").start();
+            if (holder.getInputStream().read() != '\n') {
+                throw new IOException("unshare made no namespace");
+            }
+            return holder;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<String> inside(Process holder) {
+        if (!holder.isAlive()) {
+            throw new IllegalStateException("the namespace is gone, and its process id may be another's");
+        }
+        return List.of("nsenter", "--net=/proc/" + holder.pid() + "/ns/net");
+    }
+
+    private static void script(Process holder, String script) {
+        Shell.run(inside(holder), "sh", "-ec", script);
+    }
+}

@@ -1,0 +1,127 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.local.Installation;
+
+/** One coordinator or worker. Each fault returns only once the system confirms that it has taken effect. */
+final class Node {
+    /** Short-lived processes on a crowded machine: the optimising compiler would take most of the cores. */
+    private static final String JAVA_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2";
+
+    private static final int KILLED = 128 + 9;
+
+    final String id;
+    final int machine;
+    final Path folder;
+    private final Path log;
+    private final ProcessBuilder command;
+    private volatile @Nullable Process process;
+    private volatile boolean paused;
+
+    Node(String id, int machine, Path trial, List<String> wrapper, List<String> arguments) {
+        this.id = id;
+        this.machine = machine;
+        folder = trial.resolve("nodes").resolve(id);
+        log = trial.resolve("logs").resolve(id + ".log");
+        List<String> all = new ArrayList<>(arguments);
+        all.addAll(List.of("--id", id, "--dir", folder.toString()));
+        command = Installation.reckon(wrapper, all)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+        command.environment().put("RECKON_JAVA_OPTIONS", JAVA_OPTIONS);
+    }
+
+    boolean isStarted() {
+        return process != null;
+    }
+
+    boolean isPaused() {
+        return paused;
+    }
+
+    boolean isAwake() {
+        return isStarted() && !paused;
+    }
+
+    long pid() {
+        return alive().pid();
+    }
+
+    void start() throws IOException {
+        Files.createDirectories(log.getParent());
+        process = command.start();
+    }
+
+    void kill() {
+        assertThat(alive().destroyForcibly().onExit().join().exitValue()).isEqualTo(KILLED);
+        process = null;
+        paused = false;
+    }
+
+    void pause() {
+        signal("STOP");
+        Wait.until(id + " has stopped", () -> procEntries("task").allMatch(Node::isStopped));
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        signal("CONT");
+    }
+
+    /** Whether it has a file open under the folder. */
+    boolean writesUnder(Path place) {
+        return procEntries("fd").anyMatch(descriptor -> {
+            try {
+                return Files.readSymbolicLink(descriptor).startsWith(place);
+            } catch (IOException closedMeanwhile) {
+                return false;
+            }
+        });
+    }
+
+    void destroy() {
+        Optional.ofNullable(process)
+                .ifPresent(last -> last.destroyForcibly().onExit().join());
+    }
+
+    private Process alive() {
+        Process current = Objects.requireNonNull(process, id + " is not started");
+        assertThat(current.isAlive())
+                .as("%s has not ended by itself; see %s", id, log)
+                .isTrue();
+        return current;
+    }
+
+    private void signal(String name) {
+        Shell.run(List.of("sh", "-c"), "kill -" + name + " " + pid());
+    }
+
+    private Stream<Path> procEntries(String name) {
+        Path entries = Path.of("/proc", Long.toString(pid()), name);
+        return Stream.of(Objects.requireNonNull(entries.toFile().list())).map(entries::resolve);
+    }
+
+    private static boolean isStopped(Path thread) {
+        try {
+            return Files.readString(thread.resolve("stat")).contains(") T ");
+        } catch (IOException endedMeanwhile) {
+            return true;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

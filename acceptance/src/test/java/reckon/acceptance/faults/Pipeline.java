@@ -1,0 +1,54 @@
+package reckon.acceptance.faults;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Objects;
+import reckon.example.NightWriter;
+import reckon.example.Settlement;
+
+/** What clients run. Each publishes a value that tells its night from any other. */
+enum Pipeline {
+    BILLING("SELECT series, no FROM published.invoices"),
+    DRAWS("SELECT series, no FROM published.lots"),
+    RECEIPTS("SELECT series, no FROM published.receipts"),
+    REPORT("SELECT '' AS series, 0 AS no LIMIT 0"),
+    SETTLEMENT("""
+            SELECT 'INV-' || entity AS series, invoice_no AS no FROM published.invoices
+            UNION ALL SELECT 'CRN-' || entity, credit_note_no FROM published.credit_notes
+            UNION ALL SELECT 'STM', statement_no FROM published.carrier_statements
+            UNION ALL SELECT 'JRN', entry_no FROM published.journal""");
+
+    /** Every number that a run published, with its series. */
+    final String numbersQuery;
+
+    Pipeline(String numbersQuery) {
+        this.numbersQuery = numbersQuery;
+    }
+
+    String sql() {
+        try {
+            return this == SETTLEMENT
+                    ? Settlement.sql(false, NightWriter.Format.PARQUET)
+                            + "CREATE TABLE nights AS SELECT getvariable('night') AS night;"
+                    : resource(name().toLowerCase(Locale.ROOT));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** For a single machine, which finds the tables of the run under test in the schema {@code published}. */
+    String referenceSql() throws IOException {
+        String sql =
+                this == DRAWS ? resource("draws-replayed") + sql().substring(sql().indexOf("-- From here")) : sql();
+        return sql.replace("CREATE VIEW", "CREATE TEMP TABLE");
+    }
+
+    private static String resource(String name) throws IOException {
+        try (InputStream text = Objects.requireNonNull(Pipeline.class.getResourceAsStream(name + ".sql"))) {
+            return new String(text.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Clients with random nights: alone, in pairs that race, and with cancellations. */
+final class RandomClients {
+    /** With faults and a cancellation, a key may fail loudly. It must not keep failing. */
+    private static final int MOST_FAILURES = 5;
+
+    private enum Manner {
+        ALONE,
+        SAME_JOB_TWICE,
+        TWO_NIGHTS_ONE_KEY,
+        ONE_NIGHT_TWO_KEYS,
+        CANCELLED
+    }
+
+    private record Errand(Job job, Manner manner, int delayMillis) {}
+
+    private final Trial trial;
+    private final Random random;
+
+    RandomClients(Trial trial, Random random) {
+        this.trial = trial;
+        this.random = random;
+    }
+
+    /** The result fails unless the night is published in the end, or has lost its key to a rival. */
+    CompletableFuture<Void> begin(int night) {
+        Job job = Job.of("night-" + night, anyOf(random, Pipeline.values()))
+                .planned(anyOf(random, "auto", "auto", "naive"), anyOf(random, "auto", "stream", "keep", "durable"))
+                .numbering(1 + random.nextInt(1000));
+        Errand errand = new Errand(job, anyOf(random, Manner.values()), random.nextInt(4000));
+        return CompletableFuture.allOf(inBackground(() -> settle(job)), inBackground(() -> interfere(errand)))
+                .thenRun(() -> assertThat(
+                                Stream.of(job.key(), twinOf(job).key()).map(trial.cluster.warehouse()::resolve))
+                        .as("%s or its twin is published", job.key())
+                        .anyMatch(Files::isDirectory));
+    }
+
+    private void interfere(Errand errand) {
+        Job job = errand.job();
+        switch (errand.manner()) {
+            case ALONE -> {}
+            case SAME_JOB_TWICE -> {
+                Wait.millis(errand.delayMillis());
+                settle(job);
+            }
+            case TWO_NIGHTS_ONE_KEY -> settle(job.named(job.key(), job.night() + "-rival"));
+            case ONE_NIGHT_TWO_KEYS -> settle(twinOf(job));
+            case CANCELLED -> {
+                Wait.millis(errand.delayMillis());
+                var _ = trial.clients.cancel(job.key());
+            }
+        }
+    }
+
+    private void settle(Job job) {
+        List<String> errors = new ArrayList<>();
+        for (JsonNode run = trial.submit(job).result();
+                run.path("state").asString().equals("failed");
+                run = trial.submit(job).result()) {
+            errors.add(run.path("error").asString());
+            assertThat(errors).as("the failures of %s", job).hasSizeLessThan(MOST_FAILURES);
+        }
+    }
+
+    private static Job twinOf(Job job) {
+        return job.named(job.key() + "-twin", job.night());
+    }
+
+    private static CompletableFuture<?> inBackground(Runnable work) {
+        return CompletableFuture.runAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    @SafeVarargs
+    private static <T> T anyOf(Random random, T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,163 @@
+package reckon.acceptance.faults;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Strikes a cluster in episodes: up to three faults that overlap, and then an end to all of them. The seed fixes the
+ * kinds and their order; what they hit depends on timing too.
+ */
+final class RandomFaults {
+    enum Kind {
+        KILL_WORKER,
+        DESTROY_MACHINE,
+        KILL_ALL_WORKERS,
+        PAUSE_WORKER,
+        STUTTER_WORKER,
+        KILL_LEADER,
+        PAUSE_LEADER,
+        KILL_FOLLOWERS,
+        PAUSE_FOLLOWERS,
+        KILL_EVERYTHING,
+        WIPE_COORDINATOR,
+        ROLL_BACK_COORDINATOR,
+        ISOLATE_LEADER,
+        ISOLATE_MACHINE,
+        PARTITION,
+        CUT_WORKERS_ONE_WAY,
+        CUT_LEADER_ONE_WAY,
+        CUT_LEADER_FROM_WORKERS,
+        CUT_LEADER_FROM_A_FOLLOWER;
+
+        boolean isCut() {
+            return compareTo(ISOLATE_LEADER) >= 0;
+        }
+
+        boolean harmsALog() {
+            return this == WIPE_COORDINATOR || this == ROLL_BACK_COORDINATOR;
+        }
+    }
+
+    /** Some faults outlast the half minute after which nodes give up on each other. */
+    private static final int BEYOND_PATIENCE_MILLIS = 35_000;
+
+    private final Cluster cluster;
+    private final Faults faults;
+    private final Random random;
+    private final List<Kind> kinds;
+    private final List<Kind> deck = new ArrayList<>();
+    private final SortedMap<Kind, Integer> struck = new TreeMap<>();
+    private long droppedPackets;
+
+    RandomFaults(Trial trial, Random random) {
+        cluster = trial.cluster;
+        faults = trial.faults;
+        this.random = random;
+        kinds = Stream.of(Kind.values())
+                .filter(kind -> !kind.isCut() || cluster.network instanceof Namespaces)
+                .toList();
+        cluster.coordinators.forEach(faults::backUp);
+    }
+
+    /** Begins a moment after the clients have, and returns when all nodes take part again. */
+    void episode() {
+        Node leader = cluster.leader();
+        Wait.millis(random.nextInt(2000));
+        boolean logHarmed = false;
+        for (int left = 1 + random.nextInt(3); left > 0; left--) {
+            Kind kind = draw();
+            // The promises hold while at most a minority of the coordinators' disks is old or empty.
+            if (!(kind.harmsALog() && logHarmed)) {
+                logHarmed |= kind.harmsALog();
+                strike(kind, leader);
+                struck.merge(kind, 1, Integer::sum);
+            }
+            Wait.millis(random.nextInt(random.nextInt(4) == 0 ? 6000 : 1500));
+            leader = cluster.currentLeader().orElse(leader);
+        }
+        if (random.nextInt(15) == 0) {
+            Wait.millis(BEYOND_PATIENCE_MILLIS);
+        }
+        droppedPackets += faults.heal();
+        faults.calm();
+        if (random.nextInt(4) == 0) {
+            faults.backUp(anyOf(cluster.coordinators));
+        }
+    }
+
+    SortedMap<Kind, Integer> struck() {
+        return struck;
+    }
+
+    long droppedPackets() {
+        return droppedPackets;
+    }
+
+    /** From a shuffled deck, so that a short trial does not meet one kind again and again. */
+    private Kind draw() {
+        if (deck.isEmpty()) {
+            deck.addAll(kinds);
+            Collections.shuffle(deck, random);
+        }
+        return deck.removeLast();
+    }
+
+    private void strike(Kind kind, Node leader) {
+        Node worker = anyOf(cluster.workers);
+        List<Node> machine = cluster.workers.stream()
+                .filter(other -> other.machine == worker.machine)
+                .toList();
+        List<Node> elsewhere = cluster.workers.stream()
+                .filter(other -> !machine.contains(other))
+                .toList();
+        List<Node> followers = cluster.followersOf(leader);
+        switch (kind) {
+            case KILL_WORKER -> faults.kill(List.of(worker));
+            case DESTROY_MACHINE -> faults.wipe(machine);
+            case KILL_ALL_WORKERS -> faults.kill(cluster.workers);
+            case PAUSE_WORKER -> faults.pause(List.of(worker));
+            case STUTTER_WORKER -> stutter(worker);
+            case KILL_LEADER -> faults.kill(List.of(leader));
+            case PAUSE_LEADER -> faults.pause(List.of(leader));
+            case KILL_FOLLOWERS -> faults.kill(followers);
+            case PAUSE_FOLLOWERS -> faults.pause(followers);
+            case KILL_EVERYTHING -> faults.kill(cluster.nodes());
+            case WIPE_COORDINATOR -> faults.wipe(List.of(anyOf(cluster.coordinators)));
+            case ROLL_BACK_COORDINATOR -> faults.rollBack(anyOf(cluster.coordinators));
+            case ISOLATE_LEADER ->
+                faults.isolate(
+                        Stream.concat(Stream.of(leader), machine.stream()).toList());
+            case ISOLATE_MACHINE -> faults.isolate(machine);
+            case PARTITION ->
+                faults.isolate(cluster.nodes().stream()
+                        .filter(_ -> random.nextBoolean())
+                        .toList());
+            case CUT_WORKERS_ONE_WAY -> faults.cutOneWay(machine, List.of(anyOf(elsewhere)));
+            case CUT_LEADER_ONE_WAY -> {
+                boolean outward = random.nextBoolean();
+                faults.cutOneWay(outward ? List.of(leader) : followers, outward ? followers : List.of(leader));
+            }
+            case CUT_LEADER_FROM_WORKERS -> faults.cutOneWay(cluster.workers, List.of(leader));
+            case CUT_LEADER_FROM_A_FOLLOWER -> faults.cutOneWay(List.of(leader), List.of(anyOf(followers)));
+        }
+    }
+
+    /** Pauses of about the time after which a worker is taken for lost. */
+    private void stutter(Node worker) {
+        for (int round = 0; round < 3; round++) {
+            faults.pause(List.of(worker));
+            Wait.millis(400 + random.nextInt(900));
+            faults.revive(List.of(worker));
+            Wait.millis(random.nextInt(300));
+        }
+    }
+
+    private Node anyOf(List<Node> nodes) {
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+}

@@ -1,0 +1,101 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import reckon.api.ApiJson;
+
+/** Nights under random faults. bin/faults runs it with another seed and count. */
+class RandomFaultsTest {
+    private static final long SEED = Long.getLong("faults.seed", 1);
+    private static final int NIGHTS = Integer.getInteger("faults.nights", 6);
+    private static final int NIGHTS_A_CLUSTER = 20;
+    private static final int NIGHTS_AN_EPISODE = 2;
+
+    @TestFactory
+    Stream<DynamicTest> noPromiseIsBroken() {
+        return IntStream.range(0, Math.ceilDiv(NIGHTS, NIGHTS_A_CLUSTER))
+                .mapToObj(index -> DynamicTest.dynamicTest(
+                        "seed " + (SEED + index),
+                        () -> run(SEED + index, Math.min(NIGHTS_A_CLUSTER, NIGHTS - index * NIGHTS_A_CLUSTER))));
+    }
+
+    private static void run(long seed, int nights) throws IOException {
+        try (Trial trial = new Trial("seed-" + seed)) {
+            trial.start(1, 1, 2, 3);
+            Random seeds = new Random(seed);
+            RandomFaults faults = new RandomFaults(trial, new Random(seeds.nextLong()));
+            RandomClients clients = new RandomClients(trial, new Random(seeds.nextLong()));
+            long calmMillis = 0;
+            for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
+                List<CompletableFuture<Void>> begun = IntStream.range(
+                                first, Math.min(nights, first + NIGHTS_AN_EPISODE))
+                        .mapToObj(clients::begin)
+                        .toList();
+                faults.episode();
+                long calmAt = trial.history.now();
+                begun.forEach(Wait::resultOf);
+                calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
+            }
+            List<Event> events = trial.check();
+            assertThat(faults.struck()).isNotEmpty();
+            System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
+                    seed,
+                    nights,
+                    HistoryCheck.jobsOf(events).size(),
+                    runsStruck(events),
+                    failures(events),
+                    events.size(),
+                    calmMillis,
+                    faults.droppedPackets(),
+                    faults.struck())));
+        }
+    }
+
+    private record Summary(
+            long seed,
+            int nights,
+            int published,
+            long runsStruck,
+            List<String> failures,
+            int events,
+            long longestMillisAfterFaults,
+            long droppedPackets,
+            SortedMap<RandomFaults.Kind, Integer> faults) {}
+
+    /** Those that had been admitted, and had not ended, when a node was killed, paused or cut off. */
+    private static long runsStruck(List<Event> events) {
+        Set<String> open = new HashSet<>();
+        Set<String> ended = new HashSet<>();
+        Set<String> struck = new HashSet<>();
+        for (Event event : events) {
+            if (event instanceof Event.Told told) {
+                (told.run().committed() || told.run().state().equals("failed") ? ended : open)
+                        .add(told.run().id());
+                open.removeAll(ended);
+            } else if (event instanceof Event.Fault fault && fault.what().matches("(kill|pause|cut) .*")) {
+                struck.addAll(open);
+            }
+        }
+        return struck.size();
+    }
+
+    private static List<String> failures(List<Event> events) {
+        return History.only(Event.Told.class, events).stream()
+                .map(Event.Told::run)
+                .filter(run -> run.state().equals("failed"))
+                .distinct()
+                .map(run -> run.key() + ": " + run.error())
+                .toList();
+    }
+}

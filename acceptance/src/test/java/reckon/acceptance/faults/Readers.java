@@ -1,0 +1,146 @@
+package reckon.acceptance.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import reckon.client.Client;
+import tools.jackson.databind.JsonNode;
+
+/** Looks at the warehouse and asks every coordinator, leading or not, for as long as a trial lasts. */
+final class Readers implements AutoCloseable {
+    private static final long GLOB_PAUSE_MILLIS = 2;
+    private static final long ASK_PAUSE_MILLIS = 150;
+
+    private record Version(Path file, Object inode, long bytes, FileTime modified) {}
+
+    private final Cluster cluster;
+    private final History history;
+    private final Map<Version, Long> checksums = new HashMap<>();
+    private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+    private volatile boolean closed;
+
+    Readers(Cluster cluster, History history) {
+        this.cluster = cluster;
+        this.history = history;
+        loop(GLOB_PAUSE_MILLIS, this::glob);
+        cluster.coordinators.forEach(coordinator -> loop(ASK_PAUSE_MILLIS, changes -> ask(coordinator, changes)));
+    }
+
+    /** Ends with one look at the warehouse that reads every file anew. */
+    @Override
+    public void close() {
+        if (!closed) {
+            closed = true;
+            loops.forEach(Wait::resultOf);
+            checksums.clear();
+            glob(new Changes(history));
+        }
+    }
+
+    /** Records the status that a leader gives now. */
+    void askLeader() {
+        long start = history.now();
+        JsonNode answer = cluster.status();
+        history.add(status(history.since(start), "", answer));
+    }
+
+    private void loop(long pauseMillis, Consumer<Changes> look) {
+        Runnable work = () -> {
+            Changes changes = new Changes(history);
+            while (!closed) {
+                look.accept(changes);
+                Wait.millis(pauseMillis);
+            }
+            changes.flush();
+        };
+        loops.add(CompletableFuture.runAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task)));
+    }
+
+    private void glob(Changes changes) {
+        long start = history.now();
+        SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>();
+        for (Path run : entriesOf(cluster.warehouse())) {
+            if (Files.isDirectory(run)) {
+                SortedMap<String, Long> files = new TreeMap<>();
+                for (Path table : entriesOf(run)) {
+                    entriesOf(table)
+                            .forEach(file -> files.put(run.relativize(file).toString(), checksum(file)));
+                }
+                runs.put(run.getFileName().toString(), files);
+            }
+        }
+        changes.add(runs, new Event.Listing(history.since(start), runs));
+    }
+
+    private void ask(Node coordinator, Changes changes) {
+        long start = history.now();
+        Optional<Event.Status> answer =
+                cluster.ask(coordinator, "/v1/status").map(json -> status(history.since(start), coordinator.id, json));
+        answer.ifPresent(history::add);
+        List<Event.Run> runs = answer.map(Event.Status::runs).orElse(List.of());
+        if (!runs.isEmpty()) {
+            int back = ThreadLocalRandom.current().nextInt(Math.min(runs.size(), 4));
+            askOutput(coordinator, runs.get(runs.size() - 1 - back).key(), changes);
+        }
+    }
+
+    private void askOutput(Node coordinator, String key, Changes changes) {
+        long start = history.now();
+        cluster.ask(coordinator, Client.runPath(key) + "/output").ifPresent(output -> {
+            Path run = cluster.warehouse().resolve(key);
+            SortedSet<String> files = output.path("tables")
+                    .valueStream()
+                    .flatMap(JsonNode::valueStream)
+                    .map(file -> run.relativize(run.resolve(file.asString())).toString())
+                    .collect(Collectors.toCollection(TreeSet::new));
+            changes.add(List.of(key, files), new Event.Output(history.since(start), coordinator.id, key, files));
+        });
+    }
+
+    private static Event.Status status(Event.Span span, String coordinator, JsonNode json) {
+        SortedMap<String, Long> series = new TreeMap<>();
+        json.path("series").forEachEntry((name, last) -> series.put(name, last.asLong()));
+        return new Event.Status(
+                span,
+                coordinator,
+                json.path("runs").valueStream().map(Event.Run::of).toList(),
+                series);
+    }
+
+    /** -1 for a file that cannot be read. */
+    private long checksum(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            Version version = new Version(file, attributes.fileKey(), attributes.size(), attributes.lastModifiedTime());
+            if (!checksums.containsKey(version)) {
+                checksums.put(version, FileUtils.checksumCRC32(file.toFile()));
+            }
+            return checksums.get(version);
+        } catch (IOException | IllegalArgumentException e) {
+            return -1;
+        }
+    }
+
+    private static List<Path> entriesOf(Path folder) {
+        String[] names = folder.toFile().list();
+        return names == null ? List.of() : Stream.of(names).map(folder::resolve).toList();
+    }
+}
