@@ -5,10 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Memory;
 import reckon.columns.Vector;
 
 /**
@@ -17,7 +15,6 @@ import reckon.columns.Vector;
  */
 final class Strings {
     private static final int INLINE_BYTES = 12;
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Strings() {}
 
@@ -32,8 +29,8 @@ final class Strings {
             int start = offsets[row];
             int length = offsets[row + 1] - start;
             if (length <= INLINE_BYTES) {
-                LONGS.set(data, start, pairs[2 * row] >>> 32);
-                LONGS.set(data, start + 4, pairs[2 * row + 1]);
+                Memory.putLong(data, start, pairs[2 * row] >>> 32);
+                Memory.putLong(data, start + 4, pairs[2 * row + 1]);
             } else {
                 MemorySegment.copy(Api.MEMORY, JAVA_BYTE, pairs[2 * row + 1], data, start, length);
             }
@@ -53,9 +50,19 @@ final class Strings {
         }
     }
 
-    /** Fills the pairs from a dictionary. All rows with one long word point at one copy of it. */
+    /** Fills the pairs from a dictionary. The words of a small one are encoded and copied only once. */
     static void write(long vector, Vector.Dictionary dictionary, int from, int rows, long[] pairs) {
         int[] codes = dictionary.codes();
+        if (dictionary.size() <= rows / 2) {
+            long[] words = new long[2 * dictionary.size()];
+            write(vector, dictionary.words(), 0, dictionary.size(), words);
+            for (int row = 0; row < rows; row++) {
+                int code = codes[from + row];
+                pairs[2 * row] = words[2 * code];
+                pairs[2 * row + 1] = words[2 * code + 1];
+            }
+            return;
+        }
         int[] offsets = dictionary.words().offsets();
         byte[] data = dictionary.words().data();
         boolean anyLong = false;
@@ -78,15 +85,7 @@ final class Strings {
     }
 
     private static long load(byte[] data, int start, int length) {
-        if (start + Long.BYTES <= data.length) {
-            long value = (long) LONGS.get(data, start);
-            return length == Long.BYTES ? value : value & ((1L << (8 * length)) - 1);
-        }
-        long value = 0;
-        for (int i = 0; i < length; i++) {
-            value |= (data[start + i] & 0xffL) << (8 * i);
-        }
-        return value;
+        return length == Long.BYTES ? Memory.getLong(data, start) : Memory.getPartialLong(data, start, length);
     }
 
     /**

@@ -11,13 +11,15 @@ import reckon.columns.Vectors;
 import reckon.columns.WordTable;
 
 /**
- * Finds canonical keys without hashing or comparing them, where each column has few possible values: a short range of
- * numbers, or a few strings. Each value has a code, and a key's codes are the digits of its place in an array. Code 0
- * is any value that the table lacks, NULL included. It does not change once built.
+ * Finds keys without hashing or comparing them, where each column has few possible values: a short range of numbers,
+ * or a few strings. Each value has a code, and a key's codes are the digits of its place in a bitmap. Code 0 is any
+ * value that the table lacks, NULL included. A key that is present is numbered by the set bits before its own.
  */
-final class DenseKeys {
-    private static final long PLACES_PER_ROW = 4;
-    private static final long FREE_PLACES = 1 << 16;
+final class DenseKeys implements KeyIndex {
+    /** Then the bitmap and its counts take about as much as a hash table. */
+    private static final long PLACES_PER_ROW = 128;
+
+    private static final long FREE_PLACES = 1 << 22;
     private static final int MOST_WORDS = 1024;
 
     private sealed interface Digit {
@@ -30,19 +32,41 @@ final class DenseKeys {
     }
 
     private final List<Digit> digits;
+    private final long[] present;
+    private final int[] keysBefore;
+    /** By the key's number, from 1. Number 0 is every absent key. */
     private final int[] firstRows;
+
+    private final int[] following;
 
     private DenseKeys(Batch keys, List<Digit> digits, int places) {
         this.digits = digits;
-        this.firstRows = new int[places];
-        Arrays.fill(firstRows, KeyTable.NONE);
         int[] own = placesOf(keys);
+        present = new long[Math.ceilDiv(places, Long.SIZE)];
+        for (int place : own) {
+            present[place >>> 6] |= 1L << place;
+        }
+        keysBefore = new int[present.length + 1];
+        for (int word = 0; word < present.length; word++) {
+            keysBefore[word + 1] = keysBefore[word] + Long.bitCount(present[word]);
+        }
+        firstRows = new int[keysBefore[present.length] + 1];
+        Arrays.fill(firstRows, KeyTable.NONE);
+        following = new int[own.length];
         for (int row = own.length - 1; row >= 0; row--) {
-            firstRows[own[row]] = row;
+            int key = numberOf(own[row]);
+            following[row] = firstRows[key];
+            firstRows[key] = row;
         }
     }
 
-    static Optional<DenseKeys> of(Batch keys) {
+    /** Without a branch, since whether a key is present cannot be predicted. */
+    private int numberOf(int place) {
+        long upToPlace = present[place >>> 6] << ~place;
+        return (keysBefore[place >>> 6] + Long.bitCount(upToPlace)) & (int) (upToPlace >> 63);
+    }
+
+    static Optional<KeyIndex> of(Batch keys) {
         long mostPlaces = Math.min(1 << 30, FREE_PLACES + PLACES_PER_ROW * keys.rows());
         List<Digit> digits = new ArrayList<>();
         long places = 1;
@@ -89,17 +113,28 @@ final class DenseKeys {
         return Optional.of(new Digit.Words(new KeyTable(column(table.words(), table.size())), table.size() + 1));
     }
 
-    /** As {@link KeyTable#find}. */
-    int[] find(Batch keys) {
+    @Override
+    public int[] find(Batch keys) {
         int[] found = placesOf(keys);
         for (int row = 0; row < found.length; row++) {
-            found[row] = firstRows[found[row]];
+            found[row] = firstRows[numberOf(found[row])];
         }
         return found;
     }
 
-    long sizeInBytes() {
-        return (long) Integer.BYTES * firstRows.length;
+    @Override
+    public int next(int row) {
+        return following[row];
+    }
+
+    @Override
+    public boolean isUnique() {
+        return firstRows.length - 1 == following.length;
+    }
+
+    @Override
+    public long sizeInBytes() {
+        return Integer.BYTES * (3L * present.length + firstRows.length + following.length);
     }
 
     private int[] placesOf(Batch keys) {

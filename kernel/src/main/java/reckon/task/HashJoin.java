@@ -76,7 +76,7 @@ final class HashJoin implements BatchStream {
     }
 
     private int[] find(Batch canonicalKeys) {
-        int[] found = table.find(canonicalKeys);
+        int[] found = table.keys().find(canonicalKeys);
         for (int key = 0; key < keyPairs.size(); key++) {
             boolean[] nulls = canonicalKeys.vector(key).nulls();
             if (nulls != null && !keyPairs.get(key).nullsEqual()) {

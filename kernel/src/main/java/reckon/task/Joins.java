@@ -50,7 +50,7 @@ final class Joins {
         List<Column> leftLayout = Layouts.only(join.left().columns(), Layouts.union(wanted, leftKeys));
         List<Column> rightLayout = Layouts.only(join.right().columns(), Layouts.union(wanted, rightKeys));
         BatchStream left = operators.open(join.left(), leftLayout);
-        Build build = new Build(join.keys(), rightLayout, operators.open(join.right(), rightLayout));
+        Build build = new Build(rightKeys, rightLayout, operators.open(join.right(), rightLayout));
         Sharing sharing = task.sharing();
         Optional<JoinTable> table = sharing.findOrBuild(
                 sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout), build, JoinTable::sizeInBytes);
@@ -70,12 +70,12 @@ final class Joins {
     /** Reads the right side into a table, if it fits. */
     private final class Build implements Supplier<Optional<JoinTable>> {
         private final MemoryBudget.Share share = task.budget().share();
-        private final List<JoinKey> keys;
+        private final List<Column> keys;
         private final List<Column> layout;
         private final BatchStream unread;
         private final BatchBuffer buffer = new BatchBuffer();
 
-        Build(List<JoinKey> keys, List<Column> layout, BatchStream rows) {
+        Build(List<Column> keys, List<Column> layout, BatchStream rows) {
             this.keys = keys;
             this.layout = layout;
             this.unread = rows;

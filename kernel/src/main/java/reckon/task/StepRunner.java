@@ -31,7 +31,7 @@ final class StepRunner {
         Task task = new Task(attempt, slot, budget, broadcasts);
         try (task) {
             return new StepRunner(task).runSteps();
-        } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+        } catch (RuntimeException | Error e) {
             if (!attempt.ports().isCancelled()) {
                 slot.closeDatabases();
             }

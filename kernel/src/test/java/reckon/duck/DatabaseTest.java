@@ -124,6 +124,8 @@ class DatabaseTest {
             timer.scheduleWithFixedDelay(database::interrupt, 100, 20, TimeUnit.MILLISECONDS);
             assertFails(Kind.TRANSIENT, "INTERRUPT", () -> numbers("SELECT max(i) FROM range(1000000000000000) t(i)"));
         }
+        // The connection is used again.
+        assertThat(numbers("FROM reckon_input(0)", range(2))).containsExactly(0, 1);
     }
 
     @Test

@@ -63,6 +63,14 @@ class OperatorsTest {
     }
 
     @Test
+    void sparseAndRepeatedKeysAcrossManyWordsOfABitmap() {
+        Rel left = plans.generate(9000, "i - 100", BIGINT);
+        Rel right = plans.generate(700, "i * i % 8192, i", BIGINT, BIGINT);
+        List<JoinKey> keys = List.of(new JoinKey(at(left, 0), at(right, 0), false));
+        check(new Rel.Join(JoinKind.LEFT, left, right, keys, Expr.Literal.TRUE, null));
+    }
+
+    @Test
     void joinsWithAConditionOrWithoutKeys() {
         Rel left = keyed(100, 70);
         Rel right = keyed(300, 50);
