@@ -101,7 +101,7 @@ final class SimulatedCoordinator extends Node {
             for (String runId : List.copyOf(started)) {
                 if (ledger.execution(runId).isEmpty()) {
                     started.remove(runId);
-                    scheduler.end(runId, events.millis());
+                    schedule(own -> own.end(runId, events.millis()));
                 }
             }
             ledger.undecided().stream()
@@ -117,8 +117,8 @@ final class SimulatedCoordinator extends Node {
                     .toList();
             var settings = new RunSettings(run.id(), "", "", "UTC", execution.series());
             started.add(run.id());
-            scheduler.start(
-                    new RunRequest(execution.number(), submission.tasks.plan, settings, agreed), events.millis());
+            var request = new RunRequest(execution.number(), submission.tasks.plan, settings, agreed);
+            schedule(own -> own.start(request, events.millis()));
         }
 
         @Override
@@ -153,7 +153,7 @@ final class SimulatedCoordinator extends Node {
                     case CONFLICT -> throw new BrokenPromise("Another value was proposed for an agreed item");
                 }
             }
-            scheduler.decided(runId, execution, accepted, rejected, events.millis());
+            schedule(own -> own.decided(runId, execution, accepted, rejected, events.millis()));
         }
 
         @Override

@@ -42,7 +42,8 @@ final class Experiments {
             case "barrier" -> barrier(size);
             case "whole" -> retriedWhole(size, Integer.parseInt(arguments[2]));
             case "modes" -> modes(size, Integer.parseInt(arguments[2]));
-            case "leader" -> leader(size);
+            case "leader" -> leaderCost(manyWorkers(size));
+            case "exchange" -> leaderCost(Schedule.NONE.on(size, 1));
             default -> throw new IllegalArgumentException(arguments[0]);
         }
     }
@@ -200,15 +201,20 @@ final class Experiments {
         });
     }
 
-    /** The leader's own work, for ten scan tasks a worker and a narrow exchange, with one machine lost. */
-    private static void leader(int machines) {
+    /** Four workers a machine, with ten scan tasks a worker and a narrow exchange, with one machine lost. */
+    private static Scenario manyWorkers(int machines) {
         int workers = 4 * machines;
         var plan = new PlanBuilder();
         int small = plan.stage(1, 0.1);
         int scan = plan.scan(10 * workers, 1.5, machines, 3, plan.broadcast(small, 200_000));
         int local = plan.stage(10 * workers, 0.2, plan.forward(scan, workers * 50_000_000L));
         plan.stage(32, 1, plan.hash(local, 32, workers * 100_000L));
-        var scenario = new Scenario(ClusterModel.of(machines, 4, 1), plan.build(), 1);
+        return new Scenario(ClusterModel.of(machines, 4, 1), plan.build(), 1)
+                .at(10, s -> s.faults.destroy(s.machine(7), Faults.FOR_GOOD));
+    }
+
+    private static void leaderCost(Scenario scenario) {
+        Map<String, Integer> kinds = new TreeMap<>();
         long[] messages = new long[2];
         long[] bytes = new long[2];
         long[] codecNanos = {0};
@@ -225,13 +231,16 @@ final class Experiments {
                 messages[direction]++;
                 bytes[direction] += encoded.length;
             }
+            Object body = packet.message() instanceof Message.FromWorker up ? up.report() : packet.message();
+            kinds.merge(body.getClass().getSimpleName(), 1, Integer::sum);
             return List.of(packet);
         };
         scenario.simulation.schedulerNanos = 0;
-        scenario.at(10, s -> s.faults.destroy(s.machine(7), Faults.FOR_GOOD)).run();
+        scenario.run();
+        System.out.println(kinds);
         System.out.printf(
                 "%d workers, %d tasks, %.1f s: scheduler %.2f s, codec %.2f s, out %d messages (%.1f MB), in %d (%.1f MB)%n",
-                workers,
+                scenario.simulation.model.workers(),
                 scenario.figures().tasks(),
                 scenario.seconds(),
                 scenario.simulation.schedulerNanos / 1e9,
