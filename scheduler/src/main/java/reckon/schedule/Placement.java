@@ -15,7 +15,7 @@ import reckon.protocol.RunShape.Spread;
 /** Decides which worker runs which task, and tells it how to get the input. */
 final class Placement {
     private static final int MOST_ATTEMPTS = 24;
-    private static final int PUSH_PATIENCE_MILLIS = 0;
+    private static final int PUSH_PATIENCE_MILLIS = 100;
     /** A relayed broadcast passes several workers, each of which sends it several times. */
     private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
 
@@ -192,7 +192,7 @@ final class Placement {
                         task.stage.id,
                         task.index,
                         Backlog.priority(task),
-                        false,
+                        !attempt.redo,
                         inputs));
     }
 
