@@ -39,8 +39,8 @@ public record Pin(
         if (constant == null && !unionByName) {
             throw new ReckonException(
                     DATA,
-                    file.path() + " has no column " + Sql.identifier(name) + ", which other files of this input have."
-                            + " With union_by_name = true it is read as NULL.");
+                    file.path() + " has no column " + Sql.identifier(name)
+                            + ". With union_by_name = true it is read as NULL.");
         }
         return "CAST(" + (constant == null ? "NULL" : constant) + " AS " + type.sql() + ")";
     }

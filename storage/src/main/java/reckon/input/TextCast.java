@@ -58,6 +58,8 @@ final class TextCast {
         } else if (type.kind() == Type.Kind.DATE) {
             value = "CASE WHEN NOT regexp_matches(" + text + ", '\\d[ T][0:.]*[1-9]\\d*:|:[0:.]*[1-9]') THEN " + text
                     + " END";
+        } else if (type.kind() == Type.Kind.BOOLEAN) {
+            value = "trim(" + text + ")";
         } else if (isExact() || type.isFloatingPoint()) {
             value = "replace(replace(%s, %s, ''), %s, '.')"
                     .formatted(text, Sql.literal(dialect.thousands()), Sql.literal(dialect.decimalSeparator()));
