@@ -30,6 +30,7 @@ public record ClusterStatus(
             String id,
             String address,
             long pid,
+            double cpuSeconds,
             String dir,
             @Nullable String waitingFor) {}
 }

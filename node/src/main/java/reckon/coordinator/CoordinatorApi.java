@@ -19,6 +19,7 @@ import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
+import reckon.api.RunTimeline;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -60,6 +61,7 @@ record CoordinatorApi(
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request))),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/v1/runs/*/output", request -> output(request.argument())),
+                Route.get("/v1/runs/*/timeline", request -> timeline(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
                 Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))),
                 Route.post(
@@ -79,6 +81,12 @@ record CoordinatorApi(
                 config.id(),
                 config.address().toString(),
                 ProcessHandle.current().pid(),
+                ProcessHandle.current()
+                                .info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .toMillis()
+                        / 1000.0,
                 config.folder().toString(),
                 standing.phase() != Standing.Phase.VOTING
                         ? standing.detail()
@@ -147,6 +155,12 @@ record CoordinatorApi(
             throw services.majority().notLeader();
         }
         return services.majority().read(find);
+    }
+
+    private Optional<RunTimeline> timeline(Leadership leader, String key) {
+        return services.majority()
+                .read(view -> view.run(key))
+                .flatMap(run -> leader.scheduler().timeline(run.id()));
     }
 
     private Optional<Output> output(String key) {

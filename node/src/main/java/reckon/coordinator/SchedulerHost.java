@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.RunStatus;
+import reckon.api.RunTimeline;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -35,6 +37,7 @@ import reckon.schedule.WorkerView;
 /** Gives one term's scheduler its thread and clock, and keeps its runs equal to those that the ledger has running. */
 final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
+    private static final int KEPT_TIMELINES = 20;
 
     /** A running run, as of one moment. */
     record Progress(RunView view, RunStatus.Figures figures) {}
@@ -42,6 +45,7 @@ final class SchedulerHost implements AutoCloseable {
     private final ScheduledExecutorService thread = Threads.single("scheduler");
     private final long clockOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
     private final Map<String, ActiveRun> active = new LinkedHashMap<>();
+    private final SequencedMap<String, RunTimeline> endedTimelines = new LinkedHashMap<>();
     private final Set<String> failing = new HashSet<>();
     private final Services services;
     private final Decisions decisions;
@@ -92,6 +96,11 @@ final class SchedulerHost implements AutoCloseable {
         return ask(() -> progressNow(runId));
     }
 
+    /** Of a running run, or of one of the last few that ended under this leader. */
+    Optional<RunTimeline> timeline(String runId) {
+        return ask(() -> timelineNow(runId).or(() -> Optional.ofNullable(endedTimelines.get(runId))));
+    }
+
     @Override
     public void close() {
         decisions.close();
@@ -103,14 +112,30 @@ final class SchedulerHost implements AutoCloseable {
                 .flatMap(run -> scheduler.view(runId).map(view -> new Progress(view, run.figures(view.figures()))));
     }
 
+    private Optional<RunTimeline> timelineNow(String runId) {
+        return Optional.ofNullable(active.get(runId))
+                .flatMap(run -> scheduler
+                        .view(runId)
+                        .map(view -> RunTimeline.since(
+                                run.run().admittedAtMillis(), view.stages(), scheduler.timeline(runId))));
+    }
+
+    private void end(String runId) {
+        timelineNow(runId).ifPresent(timeline -> endedTimelines.put(runId, timeline));
+        if (endedTimelines.size() > KEPT_TIMELINES) {
+            endedTimelines.pollFirstEntry();
+        }
+        scheduler.end(runId, now());
+        active.remove(runId);
+    }
+
     private void followLedger() {
         List<Run> undecided = services.majority().read(LedgerView::undecided);
         List<String> ids = undecided.stream().map(Run::id).toList();
         failing.retainAll(ids);
         for (String runId : List.copyOf(active.keySet())) {
             if (!ids.contains(runId)) {
-                scheduler.end(runId, now());
-                active.remove(runId);
+                end(runId);
             }
         }
         for (Run run : undecided) {

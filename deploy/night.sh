@@ -1,0 +1,202 @@
+#!/usr/bin/env bash
+# Runs the settlement benchmark on real machines. Run each step on every host, and wait for all before the next.
+set -euo pipefail
+
+usage() {
+  cat >&2 <<'END'
+Usage: night.sh HOSTS INDEX STEP
+
+HOSTS is a file with one line a host: its name, then its roles (coordinator, worker, store).
+INDEX is this host's line, counted from 0.
+
+Steps:
+  generate              writes this host's share of the night
+  init                  prepares a new ledger; once, before the first start
+  start                 starts those of this host's nodes that are down
+  ready                 makes the bucket and waits for all workers (one host is enough)
+  drop-caches           empties the page cache; needs root
+  run KEY [OPTION...]   settles the night and prints its figures (on one host only)
+  report KEY            prints a run's figures again
+  reckon ARGUMENT...    calls reckon with this cluster's credentials and store
+  stop                  ends this host's nodes
+
+Settings, the same on every host:
+  RECKON_CREDENTIALS    a copy of the folder that `reckon credentials` made (required)
+  NIGHT_DIR             for scratch and logs (/var/tmp/reckon-night)
+  NIGHT_STATE_DIR       for the ledger and the store ($NIGHT_DIR/state)
+  NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)
+  NIGHT_EVENTS          60 million for each worker host
+  NIGHT_COPIES          of each input file (3)
+  NIGHT_WORKERS         processes on each worker host (1)
+  NIGHT_SLOTS           of each worker (1)
+  NIGHT_MEMORY          of each worker (3g)
+  NIGHT_HARD            if set, event_type is left out of the first step's key
+  MINIO                 the store's program (minio)
+END
+  exit 2
+}
+
+(($# >= 3)) || usage
+hosts=$1 index=$2 step=$3
+shift 3
+
+deploy=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
+reckon=$deploy/../bin/reckon
+dir=${NIGHT_DIR:-/var/tmp/reckon-night}
+state=${NIGHT_STATE_DIR:-$dir/state}
+input=${NIGHT_INPUT:-$dir/input}
+credentials=${RECKON_CREDENTIALS:?name the folder that reckon credentials made}
+api_port=7400 worker_port=7410 store_port=9000 bucket=night
+
+with_role() { awk -v role="$1" '{ for (i = 2; i <= NF; i++) if ($i == role) print $1 }' "$hosts"; }
+joined() { local IFS=,; echo "$*"; }
+
+host=$(awk -v line="$index" 'NR == line + 1 { print $1 }' "$hosts")
+mapfile -t coordinators < <(with_role coordinator)
+mapfile -t workers < <(with_role worker)
+mapfile -t stores < <(with_role store)
+[[ $host && ${#coordinators[@]} -gt 0 && ${#workers[@]} -gt 0 && ${#stores[@]} -gt 0 ]] || usage
+is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
+
+events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
+cluster=$(joined "${coordinators[@]/%/:$api_port}")
+members=$(for name in "${coordinators[@]}"; do echo "$name=$name:$api_port"; done | paste -sd,)
+gateways=("${stores[@]/#/http://}")
+gateways=("${gateways[@]/%/:$store_port}")
+token=$(<"$credentials/token")
+AWS_ENDPOINT_URL=$(joined "${gateways[@]}")
+export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$token
+mkdir -p "$dir"/{logs,pids,runs} "$state"
+
+# After a restart of the host, the number in a file may be that of another process.
+is_running() { [[ -s $1 ]] && grep -qsF -e "$dir" -e "$state" "/proc/$(<"$1")/cmdline"; }
+
+launch() {
+  local name=$1
+  shift
+  is_running "$dir/pids/$name" && return
+  nohup "$@" >>"$dir/logs/$name.log" 2>&1 </dev/null &
+  echo $! >"$dir/pids/$name"
+}
+
+generate() {
+  local share
+  for share in "${!workers[@]}"; do
+    [[ ${workers[share]} == "$host" ]] || continue
+    "$reckon" generate "$input" --events "$events" --share "$share/${#workers[@]}" --copies "${NIGHT_COPIES:-3}"
+    sync
+  done
+}
+
+start() {
+  local number drives=("${gateways[@]/%/$state/store}")
+  ((${#stores[@]} > 1)) || drives=("$state/store")
+  if is store; then
+    # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
+    MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
+      MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$token \
+      launch store "${MINIO:-minio}" server --quiet --address "$host:$store_port" "${drives[@]}"
+  fi
+  if is coordinator; then
+    launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
+      --warehouse "s3://$bucket/warehouse"
+  fi
+  if is worker; then
+    for ((number = 0; number < ${NIGHT_WORKERS:-1}; number++)); do
+      launch "worker-$number" "$reckon" worker --coordinators "$cluster" --listen "$host:$((worker_port + number))" \
+        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}"
+    done
+  fi
+}
+
+stop() {
+  local file
+  for file in "$dir"/pids/*; do
+    is_running "$file" && kill "$(<"$file")"
+  done
+  for file in "$dir"/pids/*; do
+    while is_running "$file"; do sleep 0.1; done
+  done
+}
+
+# Secrets reach curl on its input, where other users cannot see them. Every certificate has the name "reckon".
+api() {
+  local scheme=https
+  [[ $1 == 127.* || $1 == localhost ]] && scheme=http
+  curl -sf --connect-timeout 2 --max-time 20 --cacert "$credentials/ca.pem" --connect-to "reckon:$api_port:$1:$api_port" \
+    -H @- "$scheme://reckon:$api_port$2" <<<"Authorization: Bearer $token"
+}
+
+ask_leader() {
+  local name
+  for name in "${coordinators[@]}"; do
+    api "$name" "$1" | grep . && return
+  done
+  return 1
+}
+
+make_bucket() {
+  local status
+  status=$(curl -s --max-time 10 -o /dev/null -w '%{http_code}' -X PUT --aws-sigv4 aws:amz:us-east-1:s3 \
+    -K - "${gateways[0]}/$bucket" <<<"user = $AWS_ACCESS_KEY_ID:$token")
+  [[ $status == 200 || $status == 409 ]]
+}
+
+ready() {
+  local wanted=$((${#workers[@]} * ${NIGHT_WORKERS:-1})) alive=0 store=down
+  while ((SECONDS < 180)); do
+    [[ $store == up ]] || { make_bucket && store=up; } || true
+    alive=$(ask_leader /v1/status | jq '[.workers[] | select(.alive)] | length') || alive=0
+    [[ $store == up ]] && ((alive >= wanted)) && break
+    sleep 1
+  done
+  echo "The store is $store, and $alive of $wanted workers are alive."
+  [[ $store == up ]] && ((alive >= wanted))
+}
+
+coordinators_now() {
+  local name
+  for name in "${coordinators[@]}"; do
+    { api "$name" /v1/node || true; } &
+  done
+  wait
+}
+
+# The share of a machine past the last file holds none, but says how many the night has.
+count_files() {
+  local count=$dir/files-$events
+  [[ -s $count ]] ||
+    "$reckon" generate "$input" --events "$events" --share 999998/999999 --json | jq .files_of_night >"$count"
+  cat "$count"
+}
+
+run() {
+  local key=${1:?name a key} pipeline=$deploy/../examples/settlement/settlement.sql files status=0
+  shift
+  if [[ ${NIGHT_HARD:-} ]]; then
+    sed 's/PARTITION BY shipment_id, event_type, leg/PARTITION BY shipment_id, leg/' "$pipeline" >"$dir/hard.sql"
+    pipeline=$dir/hard.sql
+  fi
+  files=$(count_files)
+  coordinators_now >"$dir/runs/$key.before"
+  "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --again --set day=2027-01-04 --json \
+    --input "$input" --input-on-workers --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
+  ask_leader "/v1/runs/$key/timeline" >"$dir/runs/$key.timeline" || true
+  coordinators_now >"$dir/runs/$key.after"
+  report "$key"
+  return "$status"
+}
+
+report() {
+  local run=$dir/runs/${1:?name a key}
+  jq -r -f "$deploy/report.jq" --slurpfile timeline "$run.timeline" \
+    --slurpfile before "$run.before" --slurpfile after "$run.after" "$run.json"
+}
+
+case $step in
+  generate | start | stop | ready | run | report) "$step" "$@" ;;
+  init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
+  drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;
+  reckon) exec "$reckon" "$@" ;;
+  *) usage ;;
+esac
