@@ -49,10 +49,6 @@ final class Context {
             return new Rel.Read(name, rel.columns(), rel.columns());
         }
 
-        int line() {
-            return step.line();
-        }
-
         void applied(Rule rule, String text) {
             note(rule.label(), true, text);
         }

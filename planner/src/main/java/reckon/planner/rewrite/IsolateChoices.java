@@ -6,13 +6,14 @@ import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
-import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.planner.ExprText;
 
 /**
  * Makes each operator that makes a choice the root of a view, whose rows can then be agreed before anything reads them.
+ * A choice in a join's condition or in VALUES arrives from the front end as an opaque query.
+ *
  *
  * <pre>Filter(random() &lt; 0.1, X)  =>  Filter(chosen, Read(v)),  v = Project(X, chosen := random() &lt; 0.1)</pre>
  */
@@ -33,16 +34,9 @@ record IsolateChoices(Context context, Context.Site site) {
         if (rel instanceof Rel.Filter filter && filter.predicate().makesChoice()) {
             return filter(filter.input(), filter.predicate());
         }
-        if (rel instanceof Rel.Join join && join.condition().makesChoice()) {
-            return join(join);
-        }
         if (rel instanceof Rel.Unnest unnest
                 && unnest.lists().stream().anyMatch(list -> list.value().makesChoice())) {
             return unnest(unnest);
-        }
-        if (rel instanceof Rel.Values values
-                && values.rows().stream().flatMap(List::stream).anyMatch(Expr::makesChoice)) {
-            return values(values);
         }
         return rel;
     }
@@ -61,19 +55,6 @@ record IsolateChoices(Context context, Context.Site site) {
         return Rels.keep(new Rel.Filter(decided, chosen.ref()), input.columns());
     }
 
-    private Rel join(Rel.Join join) {
-        if (join.kind() != Rel.JoinKind.INNER) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "Line " + site.line()
-                            + ": a volatile function such as random() in the condition of an outer join or a subquery is not supported. Compute it in a view first: "
-                            + ExprText.of(join.condition()));
-        }
-        return filter(
-                new Rel.Join(join.kind(), join.left(), join.right(), join.keys(), Expr.Literal.TRUE, null),
-                join.condition());
-    }
-
     private Rel unnest(Rel.Unnest unnest) {
         List<Assignment> computed = new ArrayList<>();
         List<Assignment> lists = new ArrayList<>();
@@ -84,25 +65,5 @@ record IsolateChoices(Context context, Context.Site site) {
             lists.add(new Assignment(list.column(), whole.ref()));
         }
         return Rels.keep(new Rel.Unnest(isolate(Rels.extend(unnest.input(), computed)), lists), unnest.columns());
-    }
-
-    /** One projection serves all rows, so that they need one agreement. */
-    private Rel values(Rel.Values values) {
-        Column position = context.columns.create("position", Type.BIGINT);
-        List<List<Expr>> positions = new ArrayList<>();
-        List<Expr> isRow = new ArrayList<>();
-        for (int row = 0; row < values.rows().size(); row++) {
-            positions.add(List.of(Expr.bigint(row)));
-            isRow.add(new Expr.Compare(Expr.Comparison.EQUAL, position.ref(), Expr.bigint(row)));
-        }
-        List<Assignment> assignments = new ArrayList<>();
-        for (Column column : values.columns()) {
-            int index = assignments.size();
-            List<Expr> results =
-                    values.rows().stream().map(row -> row.get(index)).toList();
-            assignments.add(
-                    new Assignment(column, new Expr.Case(isRow, results, new Expr.Literal(column.type(), null))));
-        }
-        return isolate(new Rel.Project(new Rel.Values(List.of(position), positions), assignments));
     }
 }

@@ -158,12 +158,36 @@ record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
                     .toList();
             Rel joined = new Rel.Join(
                     JoinKind.INNER,
-                    Rels.extend(left, onLeft),
-                    Rels.extend(right, onRight),
+                    withValues(left, onLeft),
+                    withValues(right, onRight),
                     keys,
                     Expr.and(rest.stream().distinct().toList()),
                     null);
             return Rels.keep(joined, join.columns());
+        }
+
+        private static Rel withValues(Rel rel, List<Assignment> keys) {
+            Rel result = rel;
+            for (Assignment key : keys) {
+                result = withValue(result, key);
+            }
+            return result;
+        }
+
+        /** Computed above a cross product of the same FROM list, a key would keep join order from undoing that product. */
+        private static Rel withValue(Rel rel, Assignment key) {
+            boolean sinks = JoinGraph.isReorderable(rel)
+                    && (!Raising.canRaise(key.value()) || new JoinGraph(rel).hasKeylessJoin());
+            if (sinks && rel instanceof Rel.Project project) {
+                Assignment below = new Assignment(
+                        key.column(), Rels.inlining(project.assignments()).apply(key.value()));
+                return new Rel.Project(
+                        withValue(project.input(), below),
+                        Rels.concat(project.assignments(), List.of(Assignment.keep(key.column()))));
+            }
+            return sinks && rel.inputs().stream().anyMatch(input -> Rels.covers(input, key.value()))
+                    ? rel.mapInputs(input -> Rels.covers(input, key.value()) ? withValue(input, key) : input)
+                    : Rels.extend(rel, List.of(key));
         }
 
         private static Column column(Expr value, List<Assignment> computed, Context context) {
