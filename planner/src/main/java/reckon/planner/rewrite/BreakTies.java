@@ -1,7 +1,6 @@
 package reckon.planner.rewrite;
 
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,17 +22,10 @@ import reckon.planner.UniqueKeys;
 final class BreakTies implements Liveness.Visitor {
     private final UniqueKeys unique;
     private final boolean everyColumn;
-    /** Ties break first on the columns that filters read, so that a stub needs no others. */
-    private final List<String> tested;
 
     private BreakTies(Pipeline pipeline, boolean everyColumn) {
         this.unique = new UniqueKeys(pipeline);
         this.everyColumn = everyColumn;
-        this.tested = pipeline.steps().stream()
-                .flatMap(step -> step.body().operators())
-                .flatMap(rel -> rel instanceof Rel.Filter filter ? filter.predicate().reads().stream() : Stream.empty())
-                .map(Column::name)
-                .toList();
     }
 
     static Pipeline onLiveColumns(Pipeline pipeline, Context context) {
@@ -73,7 +65,6 @@ final class BreakTies implements Liveness.Visitor {
                 ties,
                 input.columns().stream()
                         .filter(column -> wanted.contains(column) && !ordered.contains(column))
-                        .sorted(Comparator.comparing(column -> !tested.contains(column.name())))
                         .toList());
     }
 

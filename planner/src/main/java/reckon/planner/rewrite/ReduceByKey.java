@@ -2,14 +2,10 @@ package reckon.planner.rewrite;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
@@ -101,19 +97,10 @@ final class ReduceByKey {
                                 + prices.rescan(input, input.columns())
                                 + prices.exchange(rows, keyBytes)
                                 + prices.sieve(Math.min(passingKeys, rivals), rows),
-                        this::byContestedKeys),
-                new Choice(
-                        "narrow stubs of the failing rows",
-                        prices.rescan(input, stubColumns(grouping))
-                                + prices.exchange(passing)
-                                + prices.exchange(rows - passingRows, estimator.rowBytes(input, stubColumns(grouping))),
-                        () -> withStubs(grouping)));
+                        this::byContestedKeys));
         Choice best = choices.stream()
                 .min(Comparator.comparingDouble(Choice::seconds))
                 .orElseThrow();
-        best = Optional.ofNullable(Integer.getInteger("reckon.reduce"))
-                .map(choices::get)
-                .orElse(best);
         site.note(
                 Rule.REDUCE_BY_KEY.label(),
                 !best.equals(choices.getFirst()),
@@ -144,34 +131,6 @@ final class ReduceByKey {
         Supplier<Rel> summary = sieves.summarise(contested, keysOf(failingKeys));
         Rel rivals = failing.mapInputs(rows -> Sieves.place(rows, keys, summary));
         return new Rel.Union(List.of(sieves.copy(passing), sieves.copy(rivals)), input.columns());
-    }
-
-    /** A failing row differs from a passing one in a tested column, so later ties never decide between them. */
-    private List<Column> stubColumns(Rel grouping) {
-        if (!(grouping instanceof Rel.Dedup dedup)) {
-            return input.columns();
-        }
-        int decisive =
-                test.reads().stream().mapToInt(dedup.ties()::indexOf).max().orElse(-1) + 1;
-        List<Column> needed = Stream.of(
-                        keys, Liveness.columns(dedup.orderBy()), dedup.ties().subList(0, decisive), test.reads())
-                .<Column>flatMap(Collection::stream)
-                .toList();
-        return input.columns().stream().filter(needed::contains).toList();
-    }
-
-    private Rel withStubs(Rel grouping) {
-        List<Column> kept = stubColumns(grouping);
-        Rel failing = new Rel.Filter(input, new Expr.Compare(Expr.Comparison.DISTINCT, test, Expr.Literal.TRUE));
-        Rel stubs = new Rel.Project(
-                failing,
-                input.columns().stream()
-                        .map(column -> kept.contains(column)
-                                ? Assignment.keep(column)
-                                : new Assignment(
-                                        sieves.context().columns.copy(column), new Expr.Literal(column.type(), null)))
-                        .toList());
-        return new Rel.Union(List.of(sieves.copy(new Rel.Filter(input, test)), sieves.copy(stubs)), input.columns());
     }
 
     private List<Column> keysOf(Rel copy) {
