@@ -2,19 +2,19 @@ package reckon.sample;
 
 import static java.util.stream.Collectors.joining;
 
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,11 +32,14 @@ final class SampleTable {
     /** A sample from one place counts as this many, so that a frequent key is still seen several times. */
     private static final int STRETCHES = 4;
 
+    private static final Set<Type.Kind> COUNTABLE =
+            Set.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT);
+
     /** @param span how many values lie between the least and the greatest, or infinity */
     record Hashed(long[] hashes, double span) {}
 
     private interface Reader<T> {
-        T read(ResultSet row) throws SQLException;
+        T read(ResultSet result) throws SQLException;
     }
 
     private final Connection database;
@@ -71,6 +74,7 @@ final class SampleTable {
                 .collect(joining());
         sample.places = sample.<String>query(
                         "coalesce(string_agg(chr(65 + \"reckon place\"), ''), '')" + lengths, "*", row -> {
+                            row.next();
                             for (int i = 0; i < texts.size(); i++) {
                                 sample.textBytes.put(texts.get(i), row.getDouble(i + 2));
                             }
@@ -111,50 +115,56 @@ final class SampleTable {
     Optional<Hashed> hashed(Expr value) {
         return values.computeIfAbsent(
                 value,
-                _ -> evaluate("string_agg(lpad(hex(hash(value)), 16, '0'), ''), " + span(value.type()), value, row -> {
-                    long[] hashes = new long[rows()];
-                    ByteBuffer.wrap(HexFormat.of().parseHex(row.getString(1)))
-                            .asLongBuffer()
-                            .get(hashes);
-                    double span = row.getDouble(2);
-                    return new Hashed(hashes, row.wasNull() ? Double.POSITIVE_INFINITY : span);
-                }));
+                _ -> evaluate("CAST(hash(value) >> 1 AS BIGINT), " + ordinal(value.type()), value, this::readHashes));
     }
 
-    private static String span(Type type) {
-        return switch (type.kind().name()) {
-            case "TINYINT", "SMALLINT", "INTEGER", "BIGINT" -> "CAST(max(value) AS DOUBLE) - min(value) + 1";
-            case "DATE" -> "julian(max(value)) - julian(min(value)) + 1";
-            default -> "CAST(NULL AS DOUBLE)";
-        };
+    /** The value's place among those of its type, where they can be counted. */
+    private static String ordinal(Type type) {
+        if (type.kind() == Type.Kind.DATE) {
+            return "julian(value)";
+        }
+        return COUNTABLE.contains(type.kind()) ? "CAST(value AS DOUBLE)" : "CAST(NULL AS DOUBLE)";
+    }
+
+    private Hashed readHashes(ResultSet result) throws SQLException {
+        long[] hashes = new long[rows()];
+        DoubleSummaryStatistics ordinals = new DoubleSummaryStatistics();
+        for (int row = 0; result.next(); row++) {
+            hashes[row] = result.getLong(1);
+            double ordinal = result.getDouble(2);
+            if (!result.wasNull()) {
+                ordinals.accept(ordinal);
+            }
+        }
+        return new Hashed(
+                hashes,
+                ordinals.getCount() == 0 ? Double.POSITIVE_INFINITY : ordinals.getMax() - ordinals.getMin() + 1);
     }
 
     private Optional<BitSet> test(Expr term) {
-        return evaluate("string_agg(CASE WHEN value THEN '1' ELSE '0' END, '')", term, row -> {
-            String verdict = row.getString(1);
+        return evaluate("value", term, result -> {
             BitSet rows = new BitSet();
-            for (int i = verdict.indexOf('1'); i >= 0; i = verdict.indexOf('1', i + 1)) {
-                rows.set(i);
+            for (int row = 0; result.next(); row++) {
+                rows.set(row, result.getBoolean(1));
             }
             return rows;
         });
     }
 
-    /** Each answer is a single row, since JDBC costs more for a row than DuckDB does. One thread keeps the order. */
-    private <T> Optional<T> evaluate(String aggregates, Expr value, Reader<T> reader) {
-        if (rows() == 0 || value.reads().isEmpty()) {
+    /** The database has one thread, so every query gives the rows in one order. */
+    private <T> Optional<T> evaluate(String results, Expr value, Reader<T> reader) {
+        if (rows() == 0) {
             return Optional.empty();
         }
         Expr overFields = value.substitute(
                 column -> new Expr.Template(List.of(Sql.identifier(column.name())), List.of(), column.type()));
-        return query(aggregates, SqlWriter.expression(overFields, 0) + " AS value", reader);
+        return query(results, SqlWriter.expression(overFields, 0) + " AS value", reader);
     }
 
-    private <T> Optional<T> query(String aggregates, String columns, Reader<T> reader) {
+    private <T> Optional<T> query(String results, String columns, Reader<T> reader) {
         try (Statement statement = database.createStatement();
                 ResultSet result = statement.executeQuery(
-                        "SELECT " + aggregates + " FROM (SELECT " + columns + " FROM " + table + ")")) {
-            result.next();
+                        "SELECT " + results + " FROM (SELECT " + columns + " FROM " + table + ")")) {
             return Optional.of(reader.read(result));
         } catch (SQLException e) {
             // The run may never show this row to the expression. If it does, it fails with its own message.

@@ -35,7 +35,7 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
 
     /** @param sample gives local Parquet files with a source's fields, one for each place that it was sampled at */
     public static SampledStatistics open(List<Source> sources, Function<Source, List<Path>> sample) {
-        List<List<Path>> files = sources.stream().map(sample).toList();
+        List<List<Path>> files = sources.parallelStream().map(sample).toList();
         List<Path> folders = files.stream()
                 .flatMap(List::stream)
                 .map(Path::getParent)

@@ -29,7 +29,7 @@ class SampledStatisticsTest {
     private static final long ROWS = 1_000_000_000;
     private static final String STRETCH = """
             SELECT i // 4 AS sorted, CAST(hash(i) %% 5000000 AS BIGINT) AS scattered, CAST(hash(i + 1) %% 20 AS BIGINT) AS kind,
-                   CASE WHEN hash(i + 2) %% 10 < 4 THEN 0 ELSE i END AS skewed, 'it''s ' || i %% 10 AS "odd ""name\"""
+                   CASE WHEN hash(i + 2) %% 10 < 4 THEN 0 ELSE i END AS skewed, 'it''s ' || i %% 10 AS "odd ""name"
             FROM range(%d, %d + 2048) t(i)""";
     private static final Column SORTED = new Column(0, "sorted", Type.BIGINT);
     private static final Column SCATTERED = new Column(1, "scattered", Type.BIGINT);
@@ -47,7 +47,10 @@ class SampledStatisticsTest {
         try (Connection database = Databases.open(Databases.Settings.reading(List.of(folder)))) {
             for (long first = ROWS / 16; first < ROWS; first += ROWS / 8) {
                 files.add(folder.resolve(first + ".parquet"));
-                Databases.execute(database, "COPY (" + STRETCH.formatted(first, first) + ") TO " + Sql.literal(files.getLast().toString()));
+                Databases.execute(
+                        database,
+                        "COPY (" + STRETCH.formatted(first, first) + ") TO "
+                                + Sql.literal(files.getLast().toString()));
             }
         }
         List<Source> sources = List.of(source(ROWS), source(0));
@@ -58,7 +61,9 @@ class SampledStatisticsTest {
     private static Source source(long rows) {
         return new Source(
                 new SourceSpec(SourceSpec.Format.PARQUET, List.of("*.parquet"), new TreeMap<>(), false),
-                SCAN.columns().stream().map(column -> new Source.Field(column.name(), column.type(), rows)).toList(),
+                SCAN.columns().stream()
+                        .map(column -> new Source.Field(column.name(), column.type(), rows))
+                        .toList(),
                 List.of(new Source.PinnedFile("all.parquet", rows, "", rows, 8, List.of())),
                 new TreeMap<>());
     }
@@ -93,7 +98,8 @@ class SampledStatisticsTest {
     @Test
     void nothingIsEstimatedToBeEmpty() {
         assertThat(estimator.rows(kindBelow(SCAN, 0))).isBetween(1.0, ROWS / 16_384.0);
-        assertThat(estimator.rows(kindBelow(new Rel.Scan(1, SCAN.columns()), 1))).isEqualTo(1);
+        assertThat(estimator.rows(kindBelow(new Rel.Scan(1, SCAN.columns()), 1)))
+                .isEqualTo(1);
     }
 
     @Test

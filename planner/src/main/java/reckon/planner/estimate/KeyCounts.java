@@ -21,7 +21,7 @@ final class KeyCounts {
     private static final int MIN_HOT_ROWS = 16;
 
     /** By source. Summing thousands of files at each use took most of the planning time. */
- private final double[] sourceRows;
+    private final double[] sourceRows;
 
     private final Statistics statistics;
     private final JoinedFields joined;

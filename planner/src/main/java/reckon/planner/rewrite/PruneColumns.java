@@ -77,8 +77,10 @@ record PruneColumns(List<Source> sources, Context context) implements Liveness.V
             return MergeProjections.merge(project);
         }
         // A choice must stay the root of its step.
-if (Rels.makesChoice(rel)) { return rel; }
-// These hold no rows, so dropping columns below them gains nothing, and it would part a filter from its scan.
+        if (Rels.makesChoice(rel)) {
+            return rel;
+        }
+        // These hold no rows, so dropping columns below them gains nothing, and it would part a filter from its scan.
         boolean streams = rel instanceof Rel.Filter || rel instanceof Rel.Sieve;
         Rel result = streams ? rel.mapInputs(PruneColumns::withoutNarrowing) : rel;
         List<Column> kept = pick(result.columns(), result, live);
