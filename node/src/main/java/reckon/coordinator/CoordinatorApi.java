@@ -164,6 +164,8 @@ record CoordinatorApi(
     }
 
     private Optional<Output> output(String key) {
+        // A ledger that is behind its warehouse would deny runs that are published.
+        leadership.get().publisher().requireInStep();
         return services.majority()
                 .readFresh(view -> view.run(key))
                 .filter(run -> run.state().isCommitted())
@@ -196,9 +198,16 @@ record CoordinatorApi(
 
     private Map<String, Boolean> replace(Replacement change) {
         services.majority().apply(new Command.NoOp());
-        return repair(services.majority()
+        Map<String, Boolean> done = repair(services.majority()
                 .ledger()
                 .replace(change.oldId(), CoordinatorConfig.member(change.newId(), Address.parse(change.address()))));
+        // Workers that hear nothing now are told when they next knock.
+        leadership
+                .get()
+                .scheduler()
+                .workers()
+                .forEach(view -> services.tellCoordinators(view.worker().address()));
+        return done;
     }
 
     private static Map<String, Boolean> repair(CompletableFuture<Void> work) {

@@ -120,6 +120,9 @@ public final class CoordinatorNode implements AutoCloseable {
     private final class FromWorkers implements Receiver {
         @Override
         public void onMessage(String from, Object message, List<byte[]> payloads) {
+            if (message instanceof Message.Knock knock) {
+                started.join().tellCoordinators(knock.from());
+            }
             if (message instanceof Message report) {
                 leadership.ifPresent(leader -> leader.scheduler().onMessage(report));
             } else {

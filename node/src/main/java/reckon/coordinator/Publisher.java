@@ -69,7 +69,7 @@ final class Publisher implements AutoCloseable {
             majority.apply(new Command.NoOp());
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "nothing can be admitted: " + obstacle().orElse("the warehouse does not answer"));
+                    "the ledger is not known to be current: " + obstacle().orElse("the warehouse does not answer"));
         }
     }
 

@@ -1,7 +1,9 @@
 package reckon.coordinator;
 
 import java.nio.file.Path;
+import java.util.List;
 import reckon.net.Transport;
+import reckon.protocol.Message;
 import reckon.warehouse.Warehouse;
 
 /** The parts of a coordinator that outlast a term. */
@@ -12,4 +14,12 @@ record Services(
         String warehouseAddress,
         Path scratch,
         ClusterPlanning planning,
-        Changes changes) {}
+        Changes changes) {
+    void tellCoordinators(String worker) {
+        List<String> addresses = majority.ledger().members().stream()
+                .map(member ->
+                        Ports.forWorkers(CoordinatorConfig.addressOf(member)).toString())
+                .toList();
+        transport.send(worker, new Message.Coordinators(addresses));
+    }
+}

@@ -1,6 +1,8 @@
 package reckon.exchange;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import reckon.protocol.Message;
 import reckon.protocol.Report;
@@ -18,7 +20,7 @@ final class Session {
     private static final long FORGET_TERM_MILLIS = 30_000;
 
     final WorkerInfo worker;
-    private final List<String> coordinators;
+    private final Set<String> coordinators;
     private final WorkerEffects effects;
     private long clockMillis;
     private long now;
@@ -35,7 +37,7 @@ final class Session {
 
     Session(WorkerInfo worker, List<String> coordinators, WorkerEffects effects, long clockMillis) {
         this.worker = worker;
-        this.coordinators = coordinators;
+        this.coordinators = new LinkedHashSet<>(coordinators);
         this.effects = effects;
         this.clockMillis = clockMillis;
     }
@@ -76,6 +78,11 @@ final class Session {
         if (open) {
             effects.send(leader, new Message.FromWorker(worker.address(), term, id, sent++, report));
         }
+    }
+
+    /** None is ever forgotten, since the sender may itself be behind. */
+    void learn(List<String> addresses) {
+        coordinators.addAll(addresses);
     }
 
     void disconnected(String address) {

@@ -56,6 +56,7 @@ public final class WorkerCore {
         session.setClock(nowMillis);
         switch (message) {
             case Message.Knock _, Message.FromWorker _ -> {}
+            case Message.Coordinators members -> session.learn(members.addresses());
             case Message.Invite invite -> {
                 if (session.accept(invite)) {
                     openSession();

@@ -1,6 +1,7 @@
 package reckon.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 
 /**
  * Everything that the scheduler and the workers send. Any message may be lost.
@@ -10,9 +11,18 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message
-        permits Message.Knock, Message.Invite, Message.FromWorker, Message.FromLeader, Message.Relay, PeerMessage {
+        permits Message.Knock,
+                Message.Coordinators,
+                Message.Invite,
+                Message.FromWorker,
+                Message.FromLeader,
+                Message.Relay,
+                PeerMessage {
     /** From a worker without a session, to every coordinator. Only the leader answers. */
     record Knock(String from) implements Message {}
+
+    /** The present members, in answer to a knock and after a replacement: a worker's own list may be out of date. */
+    record Coordinators(List<String> addresses) implements Message {}
 
     record Invite(String leader, long term, long session) implements Message {}
 
