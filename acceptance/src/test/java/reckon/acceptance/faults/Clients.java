@@ -42,6 +42,10 @@ final class Clients implements AutoCloseable {
             return result().path("error").asString();
         }
 
+        String runId() {
+            return latest.path("run_id").asString();
+        }
+
         boolean isDone() {
             return result.isDone();
         }

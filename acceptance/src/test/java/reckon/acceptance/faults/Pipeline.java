@@ -15,6 +15,7 @@ enum Pipeline {
     DRAWS("SELECT series, no FROM published.lots"),
     RECEIPTS("SELECT series, no FROM published.receipts"),
     REPORT("SELECT '' AS series, 0 AS no LIMIT 0"),
+    SKEWED("SELECT '' AS series, 0 AS no LIMIT 0"),
     SETTLEMENT("""
             SELECT 'INV-' || entity AS series, invoice_no AS no FROM published.invoices
             UNION ALL SELECT 'CRN-' || entity, credit_note_no FROM published.credit_notes

@@ -13,9 +13,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.api.ApiJson;
 
 /** Nights under random faults. bin/faults runs it with another seed and count. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RandomFaultsTest")
 class RandomFaultsTest {
     private static final long SEED = Long.getLong("faults.seed", 1);
     private static final int NIGHTS = Integer.getInteger("faults.nights", 6);

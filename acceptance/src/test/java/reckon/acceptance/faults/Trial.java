@@ -51,7 +51,10 @@ final class Trial implements AutoCloseable {
 
     /** Ends the faults and the readers, and holds all that happened against the promises. */
     List<Event> check() {
-        List<Event> events = finish();
+        return check(finish());
+    }
+
+    List<Event> check(List<Event> events) {
         assertThat(violations(events)).as("the promises, by %s", folder).isEmpty();
         passed = true;
         return events;
@@ -62,10 +65,27 @@ final class Trial implements AutoCloseable {
         Wait.until(
                 "every run has ended",
                 () -> cluster.status().path("runs").valueStream().allMatch(Client::hasEnded));
+        Wait.until("scratch and staging are empty again", () -> leftovers().isEmpty());
         readers.close();
         readers.askLeader();
         cluster.nodes().forEach(Node::destroy);
         return history.events();
+    }
+
+    private List<Path> leftovers() {
+        return Stream.concat(
+                        Stream.of(cluster.staging()),
+                        cluster.workers.stream().map(worker -> worker.folder.resolve("scratch")))
+                .flatMap(Trial::filesUnder)
+                .toList();
+    }
+
+    /** Unlike a walk, this does not mind files that vanish meanwhile. */
+    static Stream<Path> filesUnder(Path path) {
+        String[] names = path.toFile().list();
+        return names == null
+                ? Stream.of(path).filter(Files::isRegularFile)
+                : Stream.of(names).map(path::resolve).flatMap(Trial::filesUnder);
     }
 
     List<Violation> violations(List<Event> events) {

@@ -1,0 +1,107 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reckon.client.Client;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A run that is held at a chosen moment, with every worker paused, so that a fault is certain to land inside it.
+ *
+ * @param busy the workers that had attempts at that moment, the busiest first; never empty
+ */
+record Caught(Trial trial, Job job, Clients.Submission submission, String runId, List<Node> busy) {
+    /** A run can slip past the moment. It is then checked like any other, and a new night is tried. */
+    private static final int MOST_TRIES = 10;
+
+    static Caught atProgress(Trial trial, Job job, double progress) {
+        return atProgress(trial, job, trial.input, progress);
+    }
+
+    static Caught atProgress(Trial trial, Job job, Path input, double progress) {
+        return when(trial, job, input, run -> run.path("progress").asDouble() >= progress);
+    }
+
+    /** Once output has been begun. In these pipelines every table depends on the numbering or on the draws. */
+    static Caught afterWriting(Trial trial, Job job) {
+        Path staging = trial.cluster.staging();
+        return when(
+                trial,
+                job,
+                trial.input,
+                run -> Trial.filesUnder(staging.resolve(run.path("run_id").asString()))
+                        .findAny()
+                        .isPresent());
+    }
+
+    /** While an output file is open. Only its writers count as busy. */
+    static Caught whileWriting(Trial trial, Job job) {
+        Predicate<Node> writes = worker -> worker.isStarted() && worker.writesUnder(trial.cluster.staging());
+        return when(trial, job, trial.input, _ -> trial.cluster.workers.stream().anyMatch(writes), writes);
+    }
+
+    /** Wakes the paused workers, but for these. */
+    void goOnWithout(List<Node> nodes) {
+        trial.faults.revive(trial.cluster.workers.stream()
+                .filter(worker -> worker.isPaused() && !nodes.contains(worker))
+                .toList());
+    }
+
+    /** Wakes the paused workers, and waits until this very run is published. */
+    JsonNode published() {
+        return publishedWithout(List.of());
+    }
+
+    JsonNode publishedWithout(List<Node> nodes) {
+        goOnWithout(nodes);
+        JsonNode run = submission.published();
+        assertThat(run.path("run_id").asString()).isEqualTo(runId);
+        return run;
+    }
+
+    private static Caught when(Trial trial, Job job, Path input, Predicate<JsonNode> moment) {
+        return when(trial, job, input, moment, _ -> true);
+    }
+
+    private static Caught when(Trial trial, Job first, Path input, Predicate<JsonNode> moment, Predicate<Node> counts) {
+        Client client = trial.cluster.client(Wait.LIMIT);
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            Job job = first.named(first.key() + "-" + tries, first.night() + "-" + tries);
+            Clients.Submission submission = trial.clients.submit(job, input);
+            Wait.until(
+                    "the run is admitted",
+                    () -> submission.isDone() || !submission.state().isEmpty());
+            Supplier<JsonNode> run = () -> client.get(Client.runPath(job.key()) + "?id=" + submission.runId())
+                    .orElseThrow();
+            Wait.until("the moment has come", () -> submission.isDone() || moment.test(run.get()));
+            List<Node> awake =
+                    trial.cluster.workers.stream().filter(Node::isAwake).toList();
+            trial.faults.pause(awake);
+            List<Node> busy = busy(trial).filter(counts).toList();
+            if (!busy.isEmpty() && run.get().path("state").asString().equals("running")) {
+                return new Caught(trial, job, submission, submission.runId(), busy);
+            }
+            trial.faults.revive(awake);
+            var _ = submission.published();
+        }
+        throw new AssertionError("no run of " + first + " could be caught, so the fault never fired");
+    }
+
+    private static Stream<Node> busy(Trial trial) {
+        return trial.cluster
+                .status()
+                .path("workers")
+                .valueStream()
+                .filter(worker -> worker.path("attempts").asInt() > 0)
+                .sorted(Comparator.comparingInt(
+                        worker -> -worker.path("attempts").asInt()))
+                .flatMap(worker -> trial.cluster.workers.stream()
+                        .filter(node -> node.id.equals(worker.path("id").asString())));
+    }
+}

@@ -1,0 +1,182 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.sql.Sql;
+
+/** Spoils the history or the warehouse of a real, sound trial in one way at a time. The checks must notice each. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("PlantedFaultsTest")
+class PlantedFaultsTest {
+    private static Trial trial;
+    private static List<Event> sound;
+
+    @BeforeAll
+    static void record() throws IOException {
+        trial = new Trial("planted");
+        trial.start(1, 2);
+        Caught first = Caught.atProgress(trial, Job.of("first", Pipeline.RECEIPTS), 0.1);
+        Wait.until(
+                "a reader has seen the run unfinished",
+                () -> unfinished(trial.history.events(), first.job().key()).isPresent());
+        var _ = first.published();
+        var _ = trial.submit(Job.of("second", Pipeline.RECEIPTS)).published();
+        var _ = trial.submit(Job.of("draws", Pipeline.DRAWS)).published();
+        sound = trial.check(trial.finish());
+    }
+
+    @AfterAll
+    static void close() throws IOException {
+        trial.close();
+    }
+
+    @Test
+    void aNumberRepeatedInTheRows(@TempDir Path copy) throws IOException {
+        assertThat(withRows(copy, "second", "receipts", "SELECT * REPLACE (no - 1 AS no) FROM sound"))
+                .contains(Violation.Promise.NEVER_CHANGES_OR_REPEATS);
+    }
+
+    @Test
+    void aRangeOfNumbersGivenToTwoRuns() {
+        Event.Status last = History.only(Event.Status.class, sound).getLast();
+        Event.Run twin = last.runs().getFirst();
+        List<Event.Run> runs = new ArrayList<>(last.runs());
+        runs.add(new Event.Run("twin", "twin", "committed", twin.series(), ""));
+        assertThat(HistoryCheck.of(with(new Event.Status(last.span(), "c1", runs, last.series()))))
+                .anyMatch(violation -> violation.detail().contains("a gap or a repeat"));
+    }
+
+    @Test
+    void aLostRow(@TempDir Path copy) throws IOException {
+        assertThat(withRows(copy, "second", "copies", "FROM sound WHERE id <> 5"))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    @Test
+    void oneRowLostAndAnotherDoubled(@TempDir Path copy) throws IOException {
+        assertThat(withRows(copy, "draws", "draws", "FROM sound WHERE id <> 5 UNION ALL FROM sound WHERE id = 6"))
+                .contains(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    @Test
+    void aDrawThatDiffersBetweenTwoTables(@TempDir Path copy) throws IOException {
+        assertThat(withRows(
+                        copy, "draws", "routed", "SELECT * REPLACE (if(id = 5, uuid(), token) AS token) FROM sound"))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    @Test
+    void anEarlyPublication() {
+        String key = History.only(Event.Submitted.class, sound).getFirst().job().key();
+        long before = History.only(Event.Status.class, sound).stream()
+                        .filter(status -> status.runs().stream().anyMatch(run -> !run.committed()))
+                        .findFirst()
+                        .orElseThrow()
+                        .span()
+                        .start()
+                - 1;
+        Event.Listing early =
+                new Event.Listing(new Event.Span(before, before), new TreeMap<>(Map.of(key, filesOf(key))));
+        assertThat(HistoryCheck.of(with(early)))
+                .anyMatch(violation -> violation.detail().contains("visible, yet is not committed"));
+    }
+
+    @Test
+    void aPartOfARun() {
+        Event.Listing last = History.only(Event.Listing.class, sound).getLast();
+        SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>(last.runs());
+        runs.put("second", filesOf("second").tailMap("receipts"));
+        assertThat(broken(new Event.Listing(last.span(), runs)))
+                .containsExactly(Violation.Promise.WHOLE_AND_AFTER_COMMIT);
+    }
+
+    @Test
+    void aCommitThatIsForgotten() {
+        Event.Span end = History.only(Event.Status.class, sound).getLast().span();
+        assertThat(broken(new Event.Status(end, "c1", List.of(), new TreeMap<>())))
+                .contains(Violation.Promise.NEVER_CHANGES_OR_REPEATS);
+    }
+
+    @Test
+    void aMinorityCommit() {
+        long sent = History.only(Event.Submitted.class, sound).getLast().at();
+        long told = History.only(Event.Told.class, sound).getLast().span().end();
+        assertThat(broken(new Event.Outage(new Event.Span(sent, told))))
+                .containsExactly(Violation.Promise.NO_MINORITY_COMMIT);
+    }
+
+    @Test
+    void anAnswerFromALeaderThatIsAlone() {
+        Event.Status answer = History.only(Event.Status.class, sound).getFirst();
+        assertThat(broken(new Event.Alone(answer.span(), answer.coordinator())))
+                .containsExactly(Violation.Promise.NO_MINORITY_COMMIT);
+    }
+
+    @Test
+    void aNightBilledUnderTwoKeys() {
+        Event.Told told = History.only(Event.Told.class, sound).getLast();
+        Job job = told.job().named(told.job().key(), "second");
+        assertThat(broken(new Event.Told(told.span(), job, told.run()))).contains(Violation.Promise.BILLED_ONCE);
+    }
+
+    private static Optional<Event.Status> unfinished(List<Event> events, String key) {
+        return History.only(Event.Status.class, events).stream()
+                .filter(status ->
+                        status.runs().stream().anyMatch(run -> run.key().equals(key) && !run.committed()))
+                .findFirst();
+    }
+
+    private static SortedMap<String, Long> filesOf(String key) {
+        return Objects.requireNonNull(
+                History.only(Event.Listing.class, sound).getLast().runs().get(key));
+    }
+
+    /** In front, since the checks take the last events for the end, and order all others by their spans. */
+    private static List<Event> with(Event planted) {
+        return Stream.concat(Stream.of(planted), sound.stream()).toList();
+    }
+
+    private static List<Violation.Promise> broken(Event planted) {
+        return promisesOf(HistoryCheck.of(with(planted)));
+    }
+
+    private static List<Violation.Promise> withRows(Path copy, String key, String table, String query)
+            throws IOException {
+        Path run = trial.cluster.warehouse().resolve(key);
+        FileUtils.copyDirectory(run.toFile(), copy.resolve(key).toFile());
+        Path spoilt = copy.resolve(key).resolve(table);
+        FileUtils.cleanDirectory(spoilt.toFile());
+        RunningCluster.rows("COPY (WITH sound AS (FROM read_parquet(%s)) %s) TO %s"
+                .formatted(Sql.literal(run.resolve(table) + "/*"), query, Sql.literal(spoilt + "/part.parquet")));
+        List<Event> ofKey = sound.stream()
+                .filter(event -> !(event instanceof Event.Submitted sent
+                        && !sent.job().key().equals(key)))
+                .filter(event ->
+                        !(event instanceof Event.Told told && !told.job().key().equals(key)))
+                .toList();
+        return promisesOf(RowCheck.of(ofKey, copy, trial.input));
+    }
+
+    private static List<Violation.Promise> promisesOf(List<Violation> violations) {
+        return violations.stream().map(Violation::promise).distinct().toList();
+    }
+}

@@ -1,0 +1,50 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInstance;
+import tools.jackson.databind.JsonNode;
+
+/** Tests that share a cluster. Each asserts its own outcome; the promises are checked over all of them at the end. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class SharedTrial {
+    Trial trial;
+    Cluster cluster;
+    Faults faults;
+
+    /** Two of the four workers share a machine. */
+    @BeforeAll
+    void start() throws IOException {
+        trial = new Trial(getClass().getSimpleName());
+        cluster = trial.cluster;
+        faults = trial.faults;
+        trial.start(1, 1, 2, 3);
+    }
+
+    @AfterEach
+    void calm() {
+        faults.calm();
+    }
+
+    @AfterAll
+    void noPromiseWasBroken() throws IOException {
+        try (Trial ending = trial) {
+            ending.check();
+        }
+    }
+
+    static void assumeCuts() {
+        Optional<String> obstacle = Namespaces.obstacle();
+        assumeTrue(obstacle.isEmpty(), obstacle.orElse(""));
+    }
+
+    static void assertWorkWasRepeated(JsonNode run) {
+        assertThat(run.path("attempts").asInt()).isGreaterThan(run.path("tasks").asInt());
+    }
+}

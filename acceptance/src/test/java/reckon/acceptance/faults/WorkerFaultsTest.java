@@ -1,0 +1,161 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.sql.Sql;
+import tools.jackson.databind.JsonNode;
+
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("WorkerFaultsTest")
+class WorkerFaultsTest extends SharedTrial {
+    @ParameterizedTest
+    @ValueSource(strings = {"stream", "keep", "durable"})
+    void rowsRoutedByRandomAppearOnceWithOneValue(String edges) {
+        destroyBusiestWorker(Job.of("draws-" + edges, Pipeline.DRAWS).planned("auto", edges), 0.6);
+    }
+
+    @Test
+    void drawsThatAreLostWithEveryCopyAreNotMixedWithNewOnes() {
+        Caught run = Caught.afterWriting(trial, Job.of("redrawn", Pipeline.DRAWS));
+        faults.wipe(cluster.workers);
+        faults.revive(cluster.workers);
+        var _ = run.published();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"auto, stream", "naive, keep"})
+    void everyLineKeepsItsInvoiceWhenTheNumberingIsLost(String plan, String edges) {
+        Caught run = Caught.afterWriting(
+                trial, Job.of("ids-" + plan, Pipeline.BILLING).planned(plan, edges));
+        // Whichever of them numbered the invoices, nothing that they held is left.
+        faults.wipe(cluster.workers);
+        faults.revive(cluster.workers);
+        assertWorkWasRepeated(run.published());
+    }
+
+    @Test
+    void aJoinWithAHotKeyLosesAPiece() {
+        destroyBusiestWorker(Job.of("skewed", Pipeline.SKEWED), 0.6);
+    }
+
+    @Test
+    void aMachineOfSeveralWorkersIsDestroyed() {
+        Caught run = Caught.atProgress(trial, Job.of("machine", Pipeline.SETTLEMENT), 0.4);
+        List<Node> machine = Stream.concat(
+                        cluster.workers.stream().limit(2), run.busy().stream().limit(1))
+                .toList();
+        faults.wipe(machine);
+        JsonNode result = run.published();
+        assertWorkWasRepeated(result);
+        assertThat(result.path("attempts").asInt())
+                .as("one wave of recovery")
+                .isLessThan(3 * result.path("tasks").asInt());
+    }
+
+    @Test
+    void aZombieWriterChangesNothing() {
+        Caught run = Caught.whileWriting(trial, Job.of("zombie", Pipeline.BILLING));
+        Node zombie = run.busy().getFirst();
+        assertWorkWasRepeated(run.publishedWithout(List.of(zombie)));
+        assertThat(zombie.writesUnder(cluster.staging())).isTrue();
+        faults.calm();
+        Wait.until("the zombie has closed its file", () -> !zombie.writesUnder(cluster.staging()));
+    }
+
+    @Test
+    void halfWrittenFilesAreNeverVisible() {
+        Caught run = Caught.whileWriting(trial, Job.of("partial", Pipeline.REPORT));
+        faults.kill(run.busy());
+        assertThat(Trial.filesUnder(cluster.staging().resolve(run.runId()))).isNotEmpty();
+        faults.revive(run.busy());
+        assertWorkWasRepeated(run.published());
+    }
+
+    @Test
+    void aRunThatDiesAfterNumberingLeavesNoGap() {
+        var _ = trial.submit(Job.of("thousand", Pipeline.RECEIPTS).numbering(1000))
+                .published();
+        Caught dying =
+                Caught.afterWriting(trial, Job.of("dying", Pipeline.RECEIPTS).numbering(700));
+        assertThat(trial.clients.cancel(dying.job().key()).map(Event.Run::state))
+                .contains("failed");
+        dying.goOnWithout(List.of());
+        // A try that slipped past the moment was published, with numbers of its own.
+        long slipped = 700L * Integer.parseInt(dying.job().key().substring("dying-".length()));
+        Stream.of("left", "right")
+                .map(key -> trial.submit(Job.of(key, Pipeline.RECEIPTS).numbering(500)))
+                .toList()
+                .forEach(Clients.Submission::published);
+        assertThat(RunningCluster.rows("SELECT no FROM read_parquet("
+                        + Sql.literal(cluster.warehouse() + "/*/receipts/*.parquet") + ") ORDER BY no"))
+                .isEqualTo(LongStream.rangeClosed(1, 2000 + slipped)
+                        .mapToObj(Long::toString)
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"added", "rewritten", "deleted"})
+    void aFileThatChangesMidRunIsLeftOutOrNamed(String change, @TempDir Path input) throws IOException {
+        FileUtils.copyDirectory(
+                trial.input.resolve("orders").toFile(), input.resolve("orders").toFile());
+        Caught run = Caught.atProgress(trial, Job.of(change, Pipeline.BILLING).planned("auto", "stream"), input, 0.1);
+        faults.wipe(cluster.workers);
+        if (change.equals("deleted")) {
+            Files.delete(Input.orders(input, 7));
+        } else {
+            Input.writeOrders(Input.orders(input, change.equals("added") ? Input.ORDER_FILES : 7), 5_000_000);
+        }
+        faults.revive(cluster.workers);
+        if (change.equals("added")) {
+            assertThat(run.published().path("input_files").asInt()).isEqualTo(Input.ORDER_FILES);
+        } else {
+            assertThat(run.submission().failure()).contains("orders/7.parquet");
+        }
+    }
+
+    @Test
+    void oneWorkerCannotReachAnother() {
+        assumeCuts();
+        faults.cutOneWay(List.of(cluster.workers.get(2)), List.of(cluster.workers.get(3)));
+        var _ = trial.submit(Job.of("one-way", Pipeline.BILLING).planned("naive", "auto"))
+                .published();
+        assertThat(faults.heal()).as("dropped packets").isPositive();
+    }
+
+    @Test
+    void aWorkerIsFiveTimesSlower() {
+        Caught run = Caught.atProgress(trial, Job.of("slow", Pipeline.BILLING), 0.1);
+        List<Node> slow = List.of(run.busy().getFirst());
+        run.goOnWithout(slow);
+        Wait.until("the run has ended", () -> {
+            Wait.millis(200);
+            faults.revive(slow);
+            Wait.millis(50);
+            faults.pause(slow);
+            return run.submission().isDone();
+        });
+        var _ = run.published();
+    }
+
+    private void destroyBusiestWorker(Job job, double progress) {
+        Caught run = Caught.atProgress(trial, job, progress);
+        faults.wipe(List.of(run.busy().getFirst()));
+        assertWorkWasRepeated(run.published());
+    }
+}
