@@ -27,7 +27,7 @@ DuckDB computes expressions and aggregates, through its C API, and Java does wha
 | Parquet files of common flat types | Parquet files with any other type |
 
 The first design left all joins to DuckDB. It was dropped before it was built: the settlement job joins 9 million rows
-to small tables seven times, every join would carry all of the left columns in and out, and a DuckDB hash table cannot
+to small tables six times, every join would carry all of the left columns in and out, and a DuckDB hash table cannot
 outlive its query, so each task would build each broadcast side again.
 
 ## Crossing
@@ -61,7 +61,8 @@ twice, an exception inside a callback, and threads that start unasked.
 ## Bottlenecks of the settlement job, 200 million events
 
 The first profile, warm, in one process on 4 cores, had 44 core-seconds. The second has the joins below mended and a
-better plan, with one pass fewer over the lines. The scan's code did not change, so its row shows the machine's drift.
+better plan, with one pass fewer over the lines. It also ran with huge pages and on a quieter machine, so
+only the row of the join probes is a gain that we can name.
 
 | Core-seconds | First | Second |
 |---|---|---|
@@ -108,7 +109,8 @@ Four times as many partitions halved the collector's time (1.04 to 0.44 s for 50
 time rose by as much. Fixed sizes for the young generation gave 0.70 s at no cost.
 
 A dedup or window that does not fit is split by key into 16 parts on disk, at most twice, before DuckDB gets it. A
-misestimated plan that put 10 million rows into 4 tasks ran this way in 16.6 s, against 8.3 s for the right plan.
+misestimated plan that put 10 million rows into 4 tasks (and scanned twice) ran this way in 16.6 s on a cluster,
+against 8.3 s for the right plan.
 
 ### A cold process
 
@@ -140,6 +142,10 @@ A warm-up costs more than it saves, so it runs only while the worker has never h
 
 `MemorySplit` documents the division. On the settlement job the peak resident size of a worker was 900 MB with a limit
 of 1 GB and two slots, and 517 MB with 600 MB and one slot.
+
+That job hardly uses DuckDB's part. TPC-H at scale factor 10 does, and its workers reached 1,009 to 1,024 MB of 1,024.
+DuckDB's limit is now four fifths of its part, which gave 971 to 978. A pipeline with a large aggregate, a full join and
+a window frame over one hot key, 10 million rows in all, went from 579 to 556 MB of 600.
 
 ## Not done
 

@@ -8,11 +8,12 @@ import reckon.plan.ReckonException;
  *
  * <pre>
  * limit    slots   heap     kept blocks   broadcasts   operators a slot   DuckDB a slot
- * 600 MiB    1     280 MiB     70 MiB       42 MiB         98 MiB           120 MiB
- * 1 GiB      2     577 MiB    144 MiB       87 MiB        101 MiB           124 MiB
+ * 600 MiB    1     280 MiB     70 MiB       42 MiB         98 MiB            96 MiB
+ * 1 GiB      2     577 MiB    144 MiB       87 MiB        101 MiB            99 MiB
  * </pre>
  *
- * A quarter of the heap is left for batches in flight and for garbage.
+ * A quarter of the heap is left for batches in flight and for garbage, and a fifth of DuckDB's part for what
+ * it does not count against its limit.
  *
  * @param heapBytes what to give the JVM as {@code -Xmx}
  * @param keptBlockBytes the part of the heap for the exchange's blocks, beyond which they go to disk
@@ -35,7 +36,7 @@ public record MemorySplit(
                             .formatted(slots, leastBytes >> 20, workerBytes >> 20));
         }
         long heapBytes = (workerBytes - FIXED_BYTES) * 70 / 100;
-        long duckBytes = workerBytes - FIXED_BYTES - heapBytes;
+        long duckBytes = (workerBytes - FIXED_BYTES - heapBytes) * 80 / 100;
         return new MemorySplit(
                 heapBytes, heapBytes / 4, heapBytes * 15 / 100, heapBytes * 35 / 100 / slots, duckBytes / slots);
     }
