@@ -19,6 +19,7 @@ import reckon.plan.Rel;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
+import reckon.planner.explain.Explanation;
 
 /** Each of the rules that place operators fires, holds back where it would be wrong, and changes no result. */
 class PlacementTest {
@@ -189,6 +190,21 @@ class PlacementTest {
         InProcess.Run run = engine.check(table("SELECT id FROM facts UNION ALL SELECT key FROM names"), SPREAD);
 
         assertThat(run.planned().plan().edges()).isEmpty();
+    }
+
+    @Test
+    void oneTaskCanWriteTwoPartsOfATable() {
+        String sql = TABLES + """
+                CREATE VIEW legs AS SELECT (parcel % 50)::INT AS k, count(*) AS n FROM facts GROUP BY k;
+                CREATE VIEW kinds AS SELECT (key % 50)::INT AS k, count(*) AS n FROM names GROUP BY k;
+                CREATE VIEW few AS FROM legs ORDER BY k LIMIT 45;
+                CREATE VIEW more AS FROM kinds ORDER BY k LIMIT 50;
+                CREATE TABLE result AS SELECT few.k, more.n FROM more RIGHT JOIN few USING (k) UNION ALL FROM more;""";
+
+        InProcess.Run run = engine.check(sql, InProcess.OPTIONS.withRowsPerTask(80));
+
+        assertThat(Explanation.of(run.planned()).stages())
+                .anyMatch(stage -> stage.writes().equals(List.of("result", "result")));
     }
 
     @Test
