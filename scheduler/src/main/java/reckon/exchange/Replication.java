@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.PeerMessage;
@@ -81,22 +83,27 @@ final class Replication {
         }
     }
 
+    /** A cut usually parts whole machines, so one that has not been tried comes first. */
     private @Nullable String nextBackup(Copy copy) {
         List<Peer> roster = run.shape().roster();
         int start = Math.floorMod(Result.term(copy.result.task(), copy.result.stage()), roster.size());
-        boolean hasOtherMachine = false;
-        for (int step = 0; step < roster.size(); step++) {
-            Peer peer = roster.get((start + step) % roster.size());
-            if (!peer.machine().equals(run.session.worker.machine())
-                    && !peer.address().equals(run.self)
-                    && !run.avoided.contains(peer.address())) {
-                hasOtherMachine = true;
-                if (!copy.tried.contains(peer.address())) {
-                    return peer.address();
-                }
-            }
+        List<Peer> others = IntStream.range(0, roster.size())
+                .mapToObj(step -> roster.get((start + step) % roster.size()))
+                .filter(peer -> !peer.machine().equals(run.session.worker.machine()))
+                .filter(peer -> !peer.address().equals(run.self) && !run.avoided.contains(peer.address()))
+                .toList();
+        if (others.isEmpty()) {
+            return copy.tried.contains(run.self) ? null : run.self;
         }
-        return hasOtherMachine || copy.tried.contains(run.self) ? null : run.self;
+        List<String> triedMachines = others.stream()
+                .filter(peer -> copy.tried.contains(peer.address()))
+                .map(Peer::machine)
+                .toList();
+        return Stream.concat(others.stream().filter(peer -> !triedMachines.contains(peer.machine())), others.stream())
+                .map(Peer::address)
+                .filter(address -> !copy.tried.contains(address))
+                .findFirst()
+                .orElse(null);
     }
 
     private void delivered(Copy copy, String backup) {

@@ -71,11 +71,6 @@ final class Lineage {
                 }
             } else if (edge.spread() == Spread.PARTITIONED && hasLostHome) {
                 List.copyOf(producers.lost).forEach(this::demand);
-                if (edge.forgets() && run.members.alive(run.homes.first(task.stage.id, task.index)) == null) {
-                    producers.tasks.stream()
-                            .filter(producer -> producer.result != null && !producer.hasWholeHolder())
-                            .forEach(this::demand);
-                }
             }
         }
     }
@@ -90,7 +85,21 @@ final class Lineage {
             for (int index = first; index < stage.tasks.size(); index += workers) {
                 if (stage.tasks.get(index).wanted) {
                     demandInputs(stage.tasks.get(index));
+                    if (!member.alive) {
+                        demandStreamed(stage);
+                    }
                 }
+            }
+        }
+    }
+
+    /** Only at the moment of a loss: producers that finish later keep the blocks whose home is gone. */
+    private void demandStreamed(StageState consumers) {
+        for (int edge : consumers.shape.inputs()) {
+            if (run.edge(edge).forgets()) {
+                run.producerOf(edge).tasks.stream()
+                        .filter(producer -> producer.result != null && !producer.hasWholeHolder())
+                        .forEach(this::demand);
             }
         }
     }
@@ -133,15 +142,15 @@ final class Lineage {
         return task.live.stream().anyMatch(attempt -> attempt.state == State.RUNNING);
     }
 
-    /** Returns false for an attempt of a choice other than the one that counts. */
+    /** Returns false if the worker's copy is of no use, as for an attempt of a choice other than the one that counts. */
     boolean addHolder(Task task, Member member, Result result) {
         if (task.stage.choice && task.result != null && task.result.attempt() != result.attempt()) {
             return false;
         }
-        if (!member.alive || run.share(member).unreachable) {
+        var holder = new Task.Holder(member, result.attempt(), result.whole());
+        if (!member.alive || run.share(member).unreachable || task.spent.contains(holder)) {
             return false;
         }
-        var holder = new Task.Holder(member, result.attempt(), result.whole());
         if (!task.holders.contains(holder)) {
             task.holders.add(holder);
         }
@@ -184,8 +193,11 @@ final class Lineage {
         for (int index = 0; absent != null && index < absent.attempts().length; index++) {
             Task producer = all.get(absent.producers()[index]);
             long made = absent.attempts()[index];
-            producer.holders.removeIf(holder ->
-                    holder.attempt() == made && holder.member().address.equals(absent.address()));
+            producer.holders.stream()
+                    .filter(holder ->
+                            holder.attempt() == made && holder.member().address.equals(absent.address()))
+                    .forEach(producer.spent::add);
+            producer.holders.removeAll(producer.spent);
             noteIfLost(producer);
         }
         List<Task> producers = new ArrayList<>();

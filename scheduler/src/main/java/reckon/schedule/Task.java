@@ -22,6 +22,9 @@ final class Task {
     Result result;
 
     final List<Holder> holders = new ArrayList<>(2);
+    /** Holders that lacked a block. Their inventories still list the attempt, which must not stop its rerun. */
+    final List<Holder> spent = new ArrayList<>(0);
+
     final List<Attempt> live = new ArrayList<>(1);
     /** Attempts that cannot start until this task has run again. */
     final List<Waiter> waiters = new ArrayList<>(0);

@@ -53,9 +53,9 @@ final class SimulatedCoordinator extends Node {
 
     void schedule(Consumer<Scheduler> call) {
         if (leadership != null) {
-            long start = System.nanoTime();
+            long start = simulation.stopwatchNanos.getAsLong();
             call.accept(leadership.scheduler);
-            simulation.schedulerNanos += System.nanoTime() - start;
+            simulation.schedulerNanos += simulation.stopwatchNanos.getAsLong() - start;
         }
     }
 

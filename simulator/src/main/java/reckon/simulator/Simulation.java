@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.Job;
 import reckon.ledger.Command;
@@ -40,7 +41,9 @@ final class Simulation {
     /** How often a client submits its key again after a failure. */
     int resubmissions;
 
-    /** Real time, and so the one figure that a seed does not fix. */
+    /** A real clock, for an experiment that measures what the scheduler's own code costs. */
+    LongSupplier stopwatchNanos = () -> 0;
+
     long schedulerNanos;
     /** The time of all tasks that ran to their end. */
     double workedSeconds;

@@ -1,5 +1,6 @@
 package reckon.simulator;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Edge;
@@ -38,12 +40,14 @@ final class Experiments {
         int size = Integer.parseInt(arguments[1]);
         switch (arguments[0]) {
             case "blows" -> blows(size);
-            case "schedules" -> schedules(size);
+            case "schedules" ->
+                schedules(
+                        size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
             case "barrier" -> barrier(size);
             case "whole" -> retriedWhole(size, Integer.parseInt(arguments[2]));
             case "modes" -> modes(size, Integer.parseInt(arguments[2]));
             case "leader" -> leaderCost(manyWorkers(size));
-            case "exchange" -> leaderCost(Schedule.NONE.on(size, 1));
+            case "exchange" -> leaderCost(Schedule.NONE.on(size, 1, 3));
             default -> throw new IllegalArgumentException(arguments[0]);
         }
     }
@@ -81,11 +85,15 @@ final class Experiments {
         }
     }
 
-    private static void schedules(int machines) {
+    private static void schedules(int machines, int copies, List<String> only) {
         Stream.of(Schedule.values())
+                .filter(schedule -> only.isEmpty() || only.contains(schedule.name()))
                 .parallel()
                 .map(schedule -> {
-                    Scenario night = schedule.on(machines, 1).run();
+                    Scenario night = schedule.on(machines, 1, copies).run();
+                    if (!night.run.isPublished()) {
+                        return schedule + " " + night.run.failures;
+                    }
                     return "%-40s %.1f s, redone %.2f%%, copies %.2f%%, %d attempts, %.0f task seconds"
                             .formatted(
                                     schedule,
@@ -215,19 +223,21 @@ final class Experiments {
 
     private static void leaderCost(Scenario scenario) {
         Map<String, Integer> kinds = new TreeMap<>();
+        LongSupplier cpuNanos = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+        scenario.simulation.stopwatchNanos = cpuNanos;
         long[] messages = new long[2];
         long[] bytes = new long[2];
         long[] codecNanos = {0};
         scenario.simulation.network.tap = (from, to, packet) -> {
             if (from instanceof SimulatedCoordinator || to instanceof SimulatedCoordinator) {
                 int direction = from instanceof SimulatedCoordinator ? 0 : 1;
-                long start = System.nanoTime();
+                long start = cpuNanos.getAsLong();
                 byte[] encoded = Json.BINARY.writeValueAsBytes(packet.message());
-                long middle = System.nanoTime();
+                long middle = cpuNanos.getAsLong();
                 Json.BINARY.readValue(encoded, Message.class);
-                codecNanos[0] += direction == 0 ? middle - start : System.nanoTime() - middle;
+                codecNanos[0] += direction == 0 ? middle - start : cpuNanos.getAsLong() - middle;
                 // What the leader sends passes here in the middle of a call to the scheduler.
-                scenario.simulation.schedulerNanos -= direction == 0 ? System.nanoTime() - start : 0;
+                scenario.simulation.schedulerNanos -= direction == 0 ? cpuNanos.getAsLong() - start : 0;
                 messages[direction]++;
                 bytes[direction] += encoded.length;
             }

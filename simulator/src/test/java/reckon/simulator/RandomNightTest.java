@@ -20,6 +20,14 @@ class RandomNightTest {
         }
     }
 
+    /** On these nights every new session brought back a holder that lacked the block, until the attempts ran out. */
+    @Test
+    void aSpentHolderDoesNotStopARerun() {
+        for (long seed : new long[] {7244, 7873}) {
+            assertThat(new RandomNight(seed).run().submissions).allMatch(run -> run.failures.isEmpty());
+        }
+    }
+
     @Test
     void aSeedReplaysItsNight() {
         for (long seed = 0; seed < 10; seed++) {

@@ -56,6 +56,26 @@ class RecoveryTest {
     }
 
     @Test
+    void streamedProducersThatFinishAfterALossDoNotRunAgain() {
+        Scenario night = scenario(exchange(Mode.STREAM, 0).build())
+                .at(0.75, s -> s.faults.kill(s.worker(2), Faults.FOR_GOOD, false))
+                .run();
+        assertThat(attempts(night, 0, State.REDONE)).hasSize(8);
+    }
+
+    @Test
+    void durableBlocksGoAroundACutBetweenTwoMachines() {
+        var plan = new PlanBuilder();
+        plan.mode = Mode.DURABLE;
+        plan.stage(1, 0.1, plan.broadcast(plan.stage(48, 0.1), 100_000));
+        Scenario night = new Scenario(ClusterModel.of(3, 4, 1), plan.build(), 1)
+                .at(0, s -> s.faults.cutOneWay(s.machine(1), s.machine(2), Faults.FOR_GOOD))
+                .run();
+        assertThat(night.seconds()).isPositive();
+        assertThat(attempts(night, 0, State.FAILED)).isEmpty();
+    }
+
+    @Test
     void aMachineOfEightWorkersIsOneWaveSpreadOverTheOthers() {
         var plan = PlanBuilder.settlement(32, 0.2, Mode.KEEP, 0).build();
         Scenario night = new Scenario(ClusterModel.of(4, 8, 1), plan, 1)

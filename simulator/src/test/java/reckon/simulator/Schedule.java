@@ -26,8 +26,9 @@ enum Schedule {
     private static final int DEDUP = 2;
     private static final int LINES = 6;
 
-    Scenario on(int machines, long seed) {
-        var plan = PlanBuilder.settlement(machines, 1, Edge.Mode.KEEP, 3).build();
+    /** @param copies of each input file on the machines; 0 for shared input */
+    Scenario on(int machines, long seed, int copies) {
+        var plan = PlanBuilder.settlement(machines, 1, Edge.Mode.KEEP, copies).build();
         var scenario = new Scenario(ClusterModel.of(machines, 1, 1), plan, seed);
         Faults faults = scenario.faults;
         return switch (this) {

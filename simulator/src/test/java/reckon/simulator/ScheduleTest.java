@@ -9,13 +9,13 @@ import reckon.simulator.Experiments.Blow;
 
 class ScheduleTest {
     private static final int MACHINES = 40;
-    private static final Scenario CALM = Schedule.NONE.on(MACHINES, 1).run();
+    private static final Scenario CALM = Schedule.NONE.on(MACHINES, 1, 3).run();
 
     /** The worst night may take 20 s longer than a calm one. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void theNightSurvives(Schedule schedule) {
-        Scenario night = schedule.on(MACHINES, 1).run();
+        Scenario night = schedule.on(MACHINES, 1, 3).run();
         assertThat(night.faults.fired).isNotEmpty();
         assertThat(night.seconds()).isLessThan(CALM.seconds() + 20);
         int lostMachines = schedule == Schedule.LEADER_CUT_OFF_WITH_FIVE_PERCENT ? MACHINES / 20 : 1;
@@ -25,7 +25,7 @@ class ScheduleTest {
     @ParameterizedTest
     @EnumSource(names = {"ONE_PERCENT_PAUSED", "LEADER_CUT_OFF_WITH_FIVE_PERCENT"})
     void thoseWhoWakeAfterPublicationChangeNothingAndCleanUp(Schedule schedule) {
-        Scenario night = schedule.on(MACHINES, 1).run();
+        Scenario night = schedule.on(MACHINES, 1, 3).run();
         assertThat(night.seconds()).isLessThan(Schedule.UNTIL_AFTER_PUBLICATION);
         assertThat(night.simulation.workers()).anyMatch(worker -> worker.store.pages > 0);
         var series = night.simulation.consensus.view().series();
