@@ -181,7 +181,7 @@ run() {
   coordinators_now >"$dir/runs/$key.before"
   "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --again --set day=2027-01-04 --json \
     --input "$input" --input-on-workers --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
-  ask_leader "/v1/runs/$key/timeline" >"$dir/runs/$key.timeline" || true
+  ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"
   report "$key"
   return "$status"

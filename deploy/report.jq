@@ -6,7 +6,7 @@ def row: map(column(8)) | join("");
 def stage_row($attempts):
   .id as $stage
   | [$attempts[] | select(.stage == $stage and .started_millis >= 0)] as $started
-  | [$started[] | select(.state | ascii_downcase | IN("finished", "redone"))] as $done
+  | [$started[] | select(.state | IN("finished", "redone"))] as $done
   | ([$done[] | .ended_millis - .started_millis] | sort) as $millis
   | select($done != [])
   | ([.id, .tasks, ($started | length)]
@@ -19,7 +19,8 @@ def cpu_seconds:
    | "\(.id) \($now.cpu_seconds - .cpu_seconds | tenths)"] | sort | join(", ");
 
 ($timeline[] | (["stage", "tasks", "tries", "from", "to", "work", "median", "longest"] | row),
-  (.attempts as $attempts | .stages[] | stage_row($attempts))),
+  ([.attempts[] | {stage: .[0], started_millis: .[4], ended_millis: .[5], state: .[6]}] as $attempts
+   | .stages[] | stage_row($attempts))),
 "Coordinators' CPU seconds: \(cpu_seconds)",
 "\(.input_rows) rows, \(.shuffled_bytes / 1e9 | tenths) GB shuffled, \(.tasks) tasks, \(.attempts) attempts, "
   + "\(.task_seconds | round) task seconds (\(.redone_seconds | round) redone, \(.speculative_seconds | round) speculative)",

@@ -39,5 +39,10 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <version>2.0.86.Final</version>
     </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>1.10.0</version>
+    </dependency>
   </dependencies>
 </project>

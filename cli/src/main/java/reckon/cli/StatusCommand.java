@@ -50,7 +50,8 @@ final class StatusCommand implements Callable<Integer> {
                     process.folder().toString(),
                     known.map(ClusterView.Node::leader).orElse(false),
                     answers && process.process().isPresent(),
-                    known.map(ClusterView.Node::waitingFor).orElse(null)));
+                    known.map(ClusterView.Node::waitingFor).orElse(null),
+                    known.map(ClusterView.Node::blocked).orElse(false)));
         }
         view.nodes().stream()
                 .filter(node -> !coordinators.contains(node.address()) && node.alive())

@@ -27,7 +27,8 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
             @Nullable String dir,
             boolean leader,
             boolean alive,
-            @Nullable String waitingFor) {}
+            @Nullable String waitingFor,
+            boolean blocked) {}
 
     public static ClusterView of(Client client) {
         List<CompletableFuture<Node>> asked =
@@ -57,7 +58,8 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
                     own.dir(),
                     leader,
                     own.alive() || leader,
-                    own.waitingFor()));
+                    own.waitingFor(),
+                    own.blocked()));
         }
         status.path("workers")
                 .forEach(worker ->
@@ -85,7 +87,7 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
                     try {
                         return node(endpoint.call("/v1/node", null, TIMEOUT).body(), "coordinator", true);
                     } catch (IOException e) {
-                        return new Node(address, "coordinator", address, null, null, false, false, null);
+                        return new Node(address, "coordinator", address, null, null, false, false, null, false);
                     }
                 },
                 Thread::startVirtualThread);
@@ -100,6 +102,7 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
                 json.path("dir").asString(null),
                 false,
                 alive,
-                json.path("waiting_for").asString(null));
+                json.path("waiting_for").asString(null),
+                json.path("blocked").asBoolean(false));
     }
 }

@@ -13,6 +13,7 @@ import reckon.plan.ReckonException;
 final class Readiness {
     private static final Duration LIMIT = Duration.ofSeconds(90);
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final int STUCK_POLLS = 30;
     private static final int LOG_LINES = 5;
 
     private final LocalCluster cluster;
@@ -24,6 +25,7 @@ final class Readiness {
     void await() throws IOException {
         List<NodeProcess> nodes = cluster.nodes();
         long giveUp = System.nanoTime() + LIMIT.plusSeconds(nodes.size()).toNanos();
+        int stuckPolls = 0;
         while (true) {
             LockSupport.parkNanos(POLL.toNanos());
             for (NodeProcess node : nodes) {
@@ -41,7 +43,10 @@ final class Readiness {
             if (late.isEmpty()) {
                 return;
             }
-            if (System.nanoTime() - giveUp > 0) {
+            // Only when all have started and none can go on is there nothing to wait for.
+            boolean stuck = view.nodes().stream().allMatch(ClusterView.Node::blocked);
+            stuckPolls = stuck ? stuckPolls + 1 : 0;
+            if (stuckPolls > STUCK_POLLS || System.nanoTime() - giveUp > 0) {
                 String why = view.node(late.get().id())
                         .map(ClusterView.Node::waitingFor)
                         .orElse("see " + late.get().log());

@@ -24,7 +24,8 @@ public record ClusterStatus(
     /**
      * One coordinator as it describes itself, with or without a majority.
      *
-     * @param waitingFor what keeps it from voting
+     * @param waitingFor what keeps it from being ready
+     * @param blocked whether that needs other coordinators to return, or the operator
      */
     public record Self(
             String id,
@@ -32,5 +33,7 @@ public record ClusterStatus(
             long pid,
             double cpuSeconds,
             String dir,
-            @Nullable String waitingFor) {}
+            @Nullable String waitingFor,
+            boolean blocked,
+            @Nullable String otherLeader) {}
 }

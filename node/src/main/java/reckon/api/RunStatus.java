@@ -1,15 +1,17 @@
 package reckon.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Instant;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A run as clients see it. docs/api.md explains the fields.
  *
- * @param submitted an instant in ISO 8601, as is the deadline
+ * @param submitted an instant in ISO 8601, as are the deadline and the expected finish
  */
 public record RunStatus(
         String key,
@@ -21,10 +23,18 @@ public record RunStatus(
         @Nullable String output,
         String submitted,
         @Nullable String deadline,
+        @Nullable String expectedFinish,
         SortedMap<String, Numbers> series,
         int rounds,
         int logEntries,
         @JsonUnwrapped Figures figures) {
+    @JsonIgnore
+    public boolean isLate() {
+        return deadline != null
+                && expectedFinish != null
+                && Instant.parse(expectedFinish).isAfter(Instant.parse(deadline));
+    }
+
     public record Numbers(
             long first, long last, @JsonProperty("new") boolean created) {}
 

@@ -21,6 +21,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.StagePlan;
+import reckon.planner.Planned;
 import reckon.warehouse.Warehouse;
 
 /** Turns a request into a run in the ledger. Its methods block. */
@@ -49,22 +50,19 @@ final class Admission {
         long deadlineMillis = deadlineMillis(request);
         publisher.requireInStep();
         services.warehouse().checkPlaceOf(key);
-        StagePlan plan = services.planning()
-                .with(request, submitted, scheduler, Planning::plan)
-                .plan();
-        if (!drawsNumbers(plan)) {
-            return record(key, request, submitted, deadlineMillis, plan);
+        Planned planned = services.planning().with(request, submitted, scheduler, Planning::plan);
+        if (!drawsNumbers(planned.plan())) {
+            return record(key, request, submitted, deadlineMillis, planned);
         }
         numbering.lock();
         try {
-            if (plan.sources().stream().anyMatch(source -> source.spec().published())) {
+            if (planned.plan().sources().stream()
+                    .anyMatch(source -> source.spec().published())) {
                 // It may leave out what was already billed, so it must see every run that numbers before it.
                 awaitEarlierRuns(key, deadlineMillis);
-                plan = services.planning()
-                        .with(request, submitted, scheduler, Planning::plan)
-                        .plan();
+                planned = services.planning().with(request, submitted, scheduler, Planning::plan);
             }
-            return record(key, request, submitted, deadlineMillis, plan);
+            return record(key, request, submitted, deadlineMillis, planned);
         } finally {
             numbering.unlock();
         }
@@ -75,8 +73,9 @@ final class Admission {
         return (int) pinned(sources).map(PinnedInput::path).distinct().count();
     }
 
-    private Run record(String key, PipelineRequest request, Instant submitted, long deadlineMillis, StagePlan plan) {
-        byte[] admitted = AdmittedPlan.of(request, plan).encode();
+    private Run record(String key, PipelineRequest request, Instant submitted, long deadlineMillis, Planned planned) {
+        StagePlan plan = planned.plan();
+        byte[] admitted = AdmittedPlan.of(request, planned).encode();
         Command admit = new Command.Admit(
                 key,
                 digest(request, plan),

@@ -12,15 +12,29 @@ import reckon.api.PipelineRequest;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
+import reckon.planner.Planned;
+import reckon.planner.explain.Explanation;
 import tools.jackson.core.JacksonException;
 
 /** Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader. */
-record AdmittedPlan(String sql, SortedMap<String, String> variables, String input, String timeZone, StagePlan stages) {
+record AdmittedPlan(
+        String sql,
+        SortedMap<String, String> variables,
+        String input,
+        String timeZone,
+        StagePlan stages,
+        Explanation explanation) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
     private static final int FORMAT = 1;
 
-    static AdmittedPlan of(PipelineRequest request, StagePlan stages) {
-        return new AdmittedPlan(request.sql(), request.variables(), request.input(), request.timeZone(), stages);
+    static AdmittedPlan of(PipelineRequest request, Planned planned) {
+        return new AdmittedPlan(
+                request.sql(),
+                request.variables(),
+                request.input(),
+                request.timeZone(),
+                planned.plan(),
+                Explanation.of(planned));
     }
 
     byte[] encode() {

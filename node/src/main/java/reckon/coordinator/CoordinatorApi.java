@@ -15,11 +15,12 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ClusterStatus;
+import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
 import reckon.api.Request;
 import reckon.api.Route;
+import reckon.api.RunDetail;
 import reckon.api.RunStatus;
-import reckon.api.RunTimeline;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -30,6 +31,7 @@ import reckon.plan.TaskReport;
 import reckon.protocol.WorkerInfo;
 import reckon.raft.Standing;
 import reckon.schedule.WorkerView;
+import reckon.web.Metrics;
 
 /**
  * The routes of docs/api.md.
@@ -60,8 +62,9 @@ record CoordinatorApi(
                                         Planning::explain))),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request))),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
+                Route.get("/metrics", _ -> Optional.of(metrics())),
+                Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/output", request -> output(request.argument())),
-                Route.get("/v1/runs/*/timeline", request -> timeline(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
                 Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))),
                 Route.post(
@@ -90,7 +93,9 @@ record CoordinatorApi(
                 config.folder().toString(),
                 standing.phase() != Standing.Phase.VOTING
                         ? standing.detail()
-                        : warmingUp.getAsBoolean() ? "warming up" : null);
+                        : warmingUp.getAsBoolean() ? "warming up" : null,
+                standing.phase() == Standing.Phase.BLOCKED,
+                services.majority().otherLeader());
     }
 
     private ClusterStatus status(Leadership leader) {
@@ -111,6 +116,22 @@ record CoordinatorApi(
                         .map(leader.views()::status)
                         .toList(),
                 read.series());
+    }
+
+    private Route.Page metrics() {
+
+        try {
+            return Metrics.of(self(), Optional.of(status(leadership.get())));
+        } catch (NotLeaderException e) {
+            return Metrics.of(self(), Optional.empty());
+        }
+    }
+
+    private Optional<RunDetail> detail(Leadership leader, String key) {
+        return services.majority()
+                .read(view -> view.run(key))
+                .flatMap(run -> leader.scheduler().record(run.id()))
+                .map(RunRecord::detail);
     }
 
     private static ClusterStatus.Worker worker(WorkerView view) {
@@ -155,12 +176,6 @@ record CoordinatorApi(
             throw services.majority().notLeader();
         }
         return services.majority().read(find);
-    }
-
-    private Optional<RunTimeline> timeline(Leadership leader, String key) {
-        return services.majority()
-                .read(view -> view.run(key))
-                .flatMap(run -> leader.scheduler().timeline(run.id()));
     }
 
     private Optional<Output> output(String key) {

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,7 @@ import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.ApiServer;
+import reckon.api.Route;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
 import reckon.net.Receiver;
@@ -20,6 +22,7 @@ import reckon.raft.ReplicatedLedger;
 import reckon.site.RemoteSites;
 import reckon.site.SiteMessage;
 import reckon.warehouse.Warehouse;
+import reckon.web.WebPage;
 
 /** One coordinator: a member of the ledger, the API, and a {@link Leadership} for each term that it leads. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -62,12 +65,11 @@ public final class CoordinatorNode implements AutoCloseable {
         Thread rehearsal =
                 Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(scratch.resolve("rehearsal")));
         transport.start();
-        api = new ApiServer(
-                config.address(),
-                config.credentials(),
-                new CoordinatorApi(
-                                config, services, () -> leadership.orElseThrow(majority::notLeader), rehearsal::isAlive)
-                        .routes());
+        List<Route> routes = new ArrayList<>(WebPage.routes());
+        routes.addAll(new CoordinatorApi(
+                        config, services, () -> leadership.orElseThrow(majority::notLeader), rehearsal::isAlive)
+                .routes());
+        api = new ApiServer(config.address(), config.credentials(), routes);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }
 

@@ -58,9 +58,7 @@ public final class Rehearsal {
             for (int i = 0; i < PLANS; i++) {
                 Catalog catalog = Catalog.shared(site, request.input(), request.input());
                 AdmittedPlan.decode(AdmittedPlan.of(
-                                request,
-                                Planning.with(request, Instant.now(), catalog, CLUSTER, Planning::plan)
-                                        .plan())
+                                request, Planning.with(request, Instant.now(), catalog, CLUSTER, Planning::plan))
                         .encode());
             }
         }

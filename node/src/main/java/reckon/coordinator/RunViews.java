@@ -43,6 +43,10 @@ record RunViews(Services services, Publisher publisher, SchedulerHost scheduler)
                 run.deadlineMillis() == 0
                         ? null
                         : Instant.ofEpochMilli(run.deadlineMillis()).toString(),
+                progress.map(known -> Instant.now()
+                                .plusMillis((long) (1000 * known.secondsLeft()))
+                                .toString())
+                        .orElse(null),
                 series,
                 run.rounds(),
                 run.logEntries(),

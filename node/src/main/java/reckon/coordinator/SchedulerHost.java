@@ -19,7 +19,6 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.RunStatus;
-import reckon.api.RunTimeline;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -37,15 +36,22 @@ import reckon.schedule.WorkerView;
 /** Gives one term's scheduler its thread and clock, and keeps its runs equal to those that the ledger has running. */
 final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
-    private static final int KEPT_TIMELINES = 20;
+
+    private static final int RECORDS_KEPT = 20;
 
     /** A running run, as of one moment. */
-    record Progress(RunView view, RunStatus.Figures figures) {}
+    record Progress(RunView view, RunStatus.Figures figures, double plannedSeconds) {
+        /** The plan's estimate at first, and more and more the pace so far. */
+        double secondsLeft() {
+            double done = view.progress();
+            return (1 - done) * ((1 - done) * plannedSeconds + figures.seconds());
+        }
+    }
 
     private final ScheduledExecutorService thread = Threads.single("scheduler");
     private final long clockOffsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
     private final Map<String, ActiveRun> active = new LinkedHashMap<>();
-    private final SequencedMap<String, RunTimeline> endedTimelines = new LinkedHashMap<>();
+    private final SequencedMap<String, RunRecord> ended = new LinkedHashMap<>();
     private final Set<String> failing = new HashSet<>();
     private final Services services;
     private final Decisions decisions;
@@ -96,9 +102,9 @@ final class SchedulerHost implements AutoCloseable {
         return ask(() -> progressNow(runId));
     }
 
-    /** Of a running run, or of one of the last few that ended under this leader. */
-    Optional<RunTimeline> timeline(String runId) {
-        return ask(() -> timelineNow(runId).or(() -> Optional.ofNullable(endedTimelines.get(runId))));
+    /** Of a running run, or of one of the last that ended under this leader. */
+    Optional<RunRecord> record(String runId) {
+        return ask(() -> recordNow(runId).or(() -> Optional.ofNullable(ended.get(runId))));
     }
 
     @Override
@@ -109,21 +115,30 @@ final class SchedulerHost implements AutoCloseable {
 
     private Optional<Progress> progressNow(String runId) {
         return Optional.ofNullable(active.get(runId))
-                .flatMap(run -> scheduler.view(runId).map(view -> new Progress(view, run.figures(view.figures()))));
+                .flatMap(run -> scheduler
+                        .view(runId)
+                        .map(view -> new Progress(
+                                view,
+                                run.figures(view.figures()),
+                                run.plan().explanation().seconds())));
     }
 
-    private Optional<RunTimeline> timelineNow(String runId) {
+    private Optional<RunRecord> recordNow(String runId) {
         return Optional.ofNullable(active.get(runId))
                 .flatMap(run -> scheduler
                         .view(runId)
-                        .map(view -> RunTimeline.since(
-                                run.run().admittedAtMillis(), view.stages(), scheduler.timeline(runId))));
+                        .map(view -> new RunRecord(
+                                run.plan().explanation(),
+                                run.run().admittedAtMillis(),
+                                now(),
+                                view,
+                                scheduler.timeline(runId))));
     }
 
     private void end(String runId) {
-        timelineNow(runId).ifPresent(timeline -> endedTimelines.put(runId, timeline));
-        if (endedTimelines.size() > KEPT_TIMELINES) {
-            endedTimelines.pollFirstEntry();
+        recordNow(runId).ifPresent(record -> ended.put(runId, record));
+        if (ended.size() > RECORDS_KEPT) {
+            ended.pollFirstEntry();
         }
         scheduler.end(runId, now());
         active.remove(runId);

@@ -27,11 +27,6 @@ class SettlementTest {
     Path folder;
 
     @Test
-    void theDemoChecksItself() {
-        assertThat(Reckon.call("demo").expect(0).out()).contains("equal: 7 tables");
-    }
-
-    @Test
     void nightsEqualTheReferenceAndContinueAcrossARestart() throws Exception {
         try (RunningCluster cluster =
                 new RunningCluster(folder, "--workers", 3, "--slots", 1, "--worker-memory", "600m")) {

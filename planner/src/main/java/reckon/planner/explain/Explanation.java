@@ -1,6 +1,7 @@
 package reckon.planner.explain;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.EdgePrices;
+import reckon.planner.stage.OperatorClass;
 
 /**
  * A plan as {@code explain} shows it. Written as JSON, it is the output of {@code explain --json}. Rows, bytes and
@@ -38,9 +40,11 @@ public record Explanation(
         List<OperatorLine> operators,
         List<Rewritten.Note> rewrites,
         @Nullable Explanation naive) {
+    /** @param strongestClass that of the operator which needs the most from other workers */
     public record StageLine(
             int id,
             String name,
+            @JsonProperty("class") String strongestClass,
             int tasks,
             @JsonProperty("task_seconds") double taskSeconds,
             List<String> writes) {}
@@ -118,7 +122,12 @@ public record Explanation(
                 .flatMap(step -> step.sinks().stream())
                 .flatMap(sink -> sink instanceof Stage.Sink.Write(String table) ? Stream.of(table) : Stream.of())
                 .toList();
-        return new StageLine(stage.id(), stage.name(), stage.tasks(), stage.taskSeconds(), writes);
+        OperatorClass strongest = stage.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .map(OperatorClass::of)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        return new StageLine(stage.id(), stage.name(), strongest.label(), stage.tasks(), stage.taskSeconds(), writes);
     }
 
     private static EdgeLine line(Edge edge, List<List<Integer>> receives, EdgePrices.Price price) {

@@ -1,0 +1,198 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.api.ApiServer;
+import reckon.api.Route;
+import reckon.client.Client;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+import reckon.net.Address;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.web.WebPage;
+import tools.jackson.databind.JsonNode;
+
+/** The page in headless Chromium, and the metrics. */
+class WebPageTest {
+    private static final String KEY = "<b>night & day";
+    private static final String SLOW = """
+            CREATE TABLE t AS
+            SELECT next_number('S"1', row_number() OVER ()) AS no, h FROM (SELECT max(md5(range::VARCHAR)) AS h FROM range(30000000));
+            """;
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void explainsARunThatLostAWorker() throws Exception {
+        try (RunningCluster cluster =
+                new RunningCluster(folder, "--workers", 2, "--slots", 1, "--worker-memory", "600m")) {
+            LocalCluster local = new LocalCluster(cluster.dir());
+            Client client = local.client(Duration.ofSeconds(30));
+            var run = CompletableFuture.supplyAsync(() -> cluster.run(KEY, SLOW), Thread::startVirtualThread);
+            Optional<String> busy = Optional.empty();
+            while (busy.isEmpty() && !run.isDone()) {
+                Thread.sleep(20);
+                busy = client.get(Client.runPath(KEY) + "/detail").stream()
+                        .flatMap(detail -> detail.path("attempts").valueStream())
+                        .filter(attempt -> attempt.path(6).asString().equals("running"))
+                        .map(attempt -> attempt.path(2).asString())
+                        .findFirst();
+            }
+            String victim = busy.orElseThrow();
+            local.workers().stream()
+                    .filter(worker -> worker.id().equals(victim))
+                    .forEach(worker -> worker.process().orElseThrow().destroyForcibly());
+            run.join().expect(0);
+
+            JsonNode leader = cluster.status()
+                    .path("nodes")
+                    .valueStream()
+                    .filter(node -> node.path("leader").asBoolean())
+                    .findFirst()
+                    .orElseThrow();
+            String address = leader.path("address").asString();
+            String token = local.credentials().token();
+            assertThat(get(address, "/", "wrong").statusCode()).isEqualTo(401);
+            assertThat(get(address, "/metrics", token).body())
+                    .contains(
+                            "reckon_leader 1",
+                            "reckon_workers_alive 1",
+                            "reckon_series_last{series=\"S\\\"1\"} 1",
+                            "reckon_runs{state=\"published\"} 1");
+            assertThat(render(address, token, "run/" + Client.encode(KEY)))
+                    .contains(
+                            "&lt;b&gt;night &amp; day",
+                            "What happened",
+                            "worker " + victim,
+                            "attempts on 2 workers",
+                            "Consensus rounds: (1) publish")
+                    .doesNotContain("<b>", "cannot speak");
+            assertThat(render(address, token, "workers")).containsPattern(victim + "</td><td><span class=\"lost\">");
+        }
+    }
+
+    @Test
+    void drawsFourThousandWorkers() throws Exception {
+        var workers = IntStream.range(0, 4000)
+                .mapToObj(i -> Map.of(
+                        "id",
+                        "w" + i,
+                        "machine",
+                        "m" + i / 4,
+                        "address",
+                        "",
+                        "slots",
+                        1,
+                        "memory_bytes",
+                        1e9,
+                        "alive",
+                        i != 3210,
+                        "attempts",
+                        1))
+                .toList();
+        Map<String, Object> run =
+                new HashMap<>(Map.of("key", "big", "state", "running", "progress", 0.5, "waiting_for", "the scan"));
+        Stream.of(
+                        "seconds",
+                        "rounds",
+                        "input_files",
+                        "input_rows",
+                        "shuffled_bytes",
+                        "tasks",
+                        "attempts",
+                        "task_seconds",
+                        "redone_seconds",
+                        "speculative_seconds")
+                .forEach(figure -> run.put(figure, 1));
+        var attempts = IntStream.range(0, 40_000)
+                .mapToObj(i -> List.of(
+                        0,
+                        i,
+                        "w" + i % 4000,
+                        0,
+                        i / 4000 * 900,
+                        i / 4000 * 900 + 800,
+                        i == 3210 ? "lost" : "finished",
+                        false,
+                        "w3210 went silent"))
+                .toList();
+        var plan = Map.of("stages", List.of(), "edges", List.of(), "agreements", List.of(), "operators", List.of());
+        List<Route> routes = new ArrayList<>(WebPage.routes());
+        routes.add(Route.get(
+                "/v1/status",
+                _ -> Optional.of(Map.of(
+                        "coordinators", List.of(), "workers", workers, "runs", List.of(run), "series", Map.of()))));
+        routes.add(Route.get(
+                "/v1/runs/big/detail",
+                _ -> Optional.of(Map.of("plan", plan, "now_millis", 9000, "stages", List.of(), "attempts", attempts))));
+        Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
+        String address =
+                Layout.onFreePorts(Layout.Size.forThisMachine()).coordinators().getFirst();
+        try (var _ = new ApiServer(Address.parse(address), credentials, routes)) {
+            assertThat(render(address, credentials.token(), "run/big"))
+                    .contains("40000 attempts on 4000 workers", "w3210 went silent")
+                    .hasSizeLessThan(10_000);
+            assertThat(render(address, credentials.token(), "workers"))
+                    .contains("3,999 of 4,000 workers up", "w3210", "The first 200 of 4000");
+        }
+    }
+
+    private static HttpResponse<String> get(String address, String path, String token) throws Exception {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + path))
+                    .header("Authorization", "Bearer " + token)
+                    .build();
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
+    }
+
+    private String render(String address, String token, String view) throws Exception {
+        assumeTrue(
+                Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
+                "chromium is not on PATH");
+        List<String> command = new ArrayList<>(List.of(
+                ("chromium --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking"
+                                + " --disable-component-update --disable-sync --virtual-time-budget=1500 --dump-dom")
+                        .split(" ")));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox");
+        }
+        command.add("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        command.add("--user-data-dir=" + Files.createTempDirectory(folder, "profile"));
+        command.add("http://operator:" + token + "@" + address + "/#" + view);
+        Path page = folder.resolve("page.html");
+        Process browser = new ProcessBuilder(command)
+                .redirectOutput(page.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
+            return Files.readString(page);
+        } finally {
+            browser.destroyForcibly();
+        }
+    }
+}

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
+  <id>release</id>
+  <formats>
+    <format>tar.gz</format>
+  </formats>
+  <dependencySets>
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+    </dependencySet>
+  </dependencySets>
+  <fileSets>
+    <fileSet>
+      <directory>${reckon.lib}</directory>
+      <outputDirectory>lib</outputDirectory>
+      <includes>
+        <include>reckon-cli.jar</include>
+        <include>${duckdb.unpacked}</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${reckon.home}</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>bin/reckon</include>
+        <include>bin/jdk.sh</include>
+        <include>deploy/**</include>
+        <include>docs/**</include>
+        <include>examples/**</include>
+        <include>*.md</include>
+      </includes>
+    </fileSet>
+  </fileSets>
+</assembly>

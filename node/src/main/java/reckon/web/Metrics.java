@@ -1,0 +1,133 @@
+package reckon.web;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import reckon.api.ClusterStatus;
+import reckon.api.Route;
+import reckon.api.RunStatus;
+
+/** The cluster's state for Prometheus. Every coordinator can be scraped; only the leader tells of the cluster. */
+public final class Metrics {
+    private static final List<String> STATES = List.of("queued", "running", "committed", "published", "failed");
+    /** Each run is a set of time series, so only the latest have any. */
+    private static final int LATEST_RUNS = 20;
+
+    private final MetricSnapshots.Builder all = MetricSnapshots.builder();
+
+    private Metrics() {}
+
+    public static Route.Page of(ClusterStatus.Self self, Optional<ClusterStatus> led) {
+        Metrics metrics = new Metrics();
+        metrics.gauge("ready", "1 if this coordinator takes part in the ledger", self.waitingFor() == null ? 1 : 0);
+        metrics.gauge("leader", "1 if this coordinator leads, with a majority behind it", led.isPresent() ? 1 : 0);
+
+        metrics.gauge("coordinator_cpu_seconds", "CPU time of this process", self.cpuSeconds());
+        led.ifPresent(metrics::addCluster);
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, metrics.all.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new Route.Page(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+    }
+
+    private void addCluster(ClusterStatus status) {
+        List<ClusterStatus.Worker> alive =
+                status.workers().stream().filter(ClusterStatus.Worker::alive).toList();
+        gauge("workers_alive", "Workers that answer", alive.size());
+        gauge("workers_lost", "Workers that were lost lately", status.workers().size() - alive.size());
+        gauge(
+                "slots",
+                "Slots of the workers that answer",
+                alive.stream().mapToInt(ClusterStatus.Worker::slots).sum());
+        gauges(
+                "runs",
+                "Runs in each state",
+                "state",
+                STATES,
+                state -> state,
+                state -> status.runs().stream()
+                        .filter(run -> run.state().equals(state))
+                        .count());
+        gauges(
+                "series_last",
+                "The last published number",
+                "series",
+                status.series().entrySet(),
+                Map.Entry::getKey,
+                Map.Entry::getValue);
+        List<RunStatus> latest =
+                status.runs().reversed().stream().limit(LATEST_RUNS).toList();
+        runs("progress", "From 0 to 1", latest, RunStatus::progress);
+        runs("failed", "1 if the run failed", latest, run -> run.error() == null ? 0 : 1);
+        runs(
+                "submitted_timestamp_seconds",
+                "When it was submitted",
+                latest,
+                run -> Instant.parse(run.submitted()).getEpochSecond());
+        runs(
+                "seconds",
+                "From submit to visible, or until now",
+                latest,
+                run -> run.figures().seconds());
+        runs(
+                "task_seconds",
+                "The time of all attempts",
+                latest,
+                run -> run.figures().taskSeconds());
+        runs(
+                "redone_seconds",
+                "Work lost to faults",
+                latest,
+                run -> run.figures().redoneSeconds());
+        runs(
+                "shuffled_bytes",
+                "Sent between workers",
+                latest,
+                run -> run.figures().shuffledBytes());
+        runs("late", "1 if it is expected to miss its deadline", latest, run -> run.isLate() ? 1 : 0);
+    }
+
+    private void runs(String name, String help, List<RunStatus> runs, ToDoubleFunction<RunStatus> value) {
+        gauges("run_" + name, help, "key", runs, RunStatus::key, value);
+    }
+
+    private void gauge(String name, String help, double value) {
+        all.metricSnapshot(named(name, help)
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+                .build());
+    }
+
+    private <T> void gauges(
+            String name,
+            String help,
+            String label,
+            Collection<T> things,
+            Function<T, String> labelOf,
+            ToDoubleFunction<T> value) {
+        GaugeSnapshot.Builder gauge = named(name, help);
+        things.forEach(thing -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(label, labelOf.apply(thing)))
+                .value(value.applyAsDouble(thing))
+                .build()));
+        all.metricSnapshot(gauge.build());
+    }
+
+    private static GaugeSnapshot.Builder named(String name, String help) {
+        return GaugeSnapshot.builder().name("reckon_" + name).help(help);
+    }
+}

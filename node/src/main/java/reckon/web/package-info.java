@@ -1,0 +1,2 @@
+/** What operators watch: the web page and the metrics. */
+package reckon.web;

@@ -1,0 +1,60 @@
+// The lists of runs, workers and series.
+
+/** @import { Run, Status } from "./api" */
+import { badge, html, section, table } from "./dom.js";
+import { byName, bytes, count, seconds, time } from "./format.js";
+
+/** When a run is expected to end, against its deadline. @param {Run} run */
+export function outlook(run) {
+  if (!run.expected_finish) return run.deadline && run.state === "queued" ? `due ${time(run.deadline)}` : "";
+  if (!run.deadline) return time(run.expected_finish);
+  const spare = (Date.parse(run.deadline) - Date.parse(run.expected_finish)) / 1000;
+  const margin = `${seconds(Math.abs(spare))} ${spare < 0 ? "after" : "before"} the deadline`;
+  return html("span", { class: spare < 0 ? "late" : "up" }, `${time(run.expected_finish)}, ${margin}`);
+}
+
+/** @type {Record<string, (status: Status, shown: (text: string) => boolean) => HTMLElement>} */
+export const lists = {
+  runs: (status, shown) =>
+    section(
+      "Runs",
+      table(status.runs.filter((run) => shown(`${run.key} ${run.state}`)).reverse(), {
+        Key: (run) => html("a", { href: `#run/${encodeURIComponent(run.key)}` }, run.key),
+        State: (run) => badge(run.state),
+        Progress: (run) => html("progress", { value: run.progress }),
+        Submitted: (run) => time(run.submitted),
+        Time: (run) => seconds(run.seconds),
+        "Expected finish": outlook,
+        "Waiting for, or cause": (run) => run.error ?? run.waiting_for ?? "",
+      }),
+    ),
+  workers: (status, shown) =>
+    section(
+      "Workers, the lost ones first",
+      table(
+        status.workers
+          .filter((worker) => shown(`${worker.id} ${worker.machine} ${worker.address}`))
+          .sort((a, b) => Number(a.alive) - Number(b.alive) || byName(a.id, b.id)),
+        {
+          Worker: (worker) => worker.id,
+          State: (worker) => badge(worker.alive ? "up" : "lost"),
+          Machine: (worker) => worker.machine,
+          Address: (worker) => worker.address,
+          Slots: (worker) => count(worker.slots),
+          Memory: (worker) => bytes(worker.memory_bytes),
+          "Tasks in hand": (worker) => count(worker.attempts),
+        },
+      ),
+    ),
+  series: (status, shown) =>
+    section(
+      "Series",
+      table(
+        Object.entries(status.series).filter(([name]) => shown(name)),
+        {
+          Series: ([name]) => name,
+          "Last published number": ([, last]) => count(last),
+        },
+      ),
+    ),
+};

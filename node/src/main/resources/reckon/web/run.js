@@ -1,0 +1,100 @@
+// One run: where it stands, what went wrong, and its timeline and plan.
+
+/** @import { Detail, Run } from "./api" */
+import { badge, faint, html, section, table } from "./dom.js";
+import { bytes, count, millis, seconds, some } from "./format.js";
+import { graph } from "./graph.js";
+import { outlook } from "./lists.js";
+import { timeline } from "./timeline.js";
+
+const MOST_INCIDENTS = 8;
+
+/** @param {Run} run */
+function summary(run) {
+  const facts = {
+    Time: seconds(run.seconds),
+    "Expected finish": outlook(run),
+    Input: `${some(run.input_rows, "row")}, ${some(run.input_files, "file")}`,
+    Tasks: `${count(run.tasks)} in ${some(run.attempts, "attempt")}`,
+    Work: seconds(run.task_seconds),
+    Redone: seconds(run.redone_seconds),
+    "Spent on copies": seconds(run.speculative_seconds),
+    Shuffled: bytes(run.shuffled_bytes),
+    Rounds: count(run.rounds),
+  };
+  const standing = run.error ?? (run.output ? `Published at ${run.output}` : `Waiting for ${run.waiting_for}`);
+  return section(
+    html("span", {}, `${run.key}: `, badge(run.state), " ", html("progress", { value: run.progress })),
+    html("p", { class: run.error ? "failed" : "" }, standing),
+    html(
+      "dl",
+      {},
+      ...Object.entries(facts)
+        .filter(([, value]) => value)
+        .map(([name, value]) => html("div", {}, html("dt", {}, name), html("dd", {}, value))),
+    ),
+  );
+}
+
+/** @param {Detail} detail */
+function incidents({ attempts }) {
+  const stagesOf = (/** @type {Detail["attempts"]} */ group) =>
+    `stage ${[...new Set(group.map(([stage]) => stage))].sort((a, b) => a - b).join(", ")}`;
+  const byCause = Map.groupBy(
+    attempts.filter(([, , , , , , state]) => state === "lost" || state === "failed"),
+    (attempt) => attempt[8],
+  );
+  const lines = [...byCause]
+    .slice(0, MOST_INCIDENTS)
+    .map(
+      ([cause, group]) =>
+        `At ${millis(group[0][5])}, ${cause}. That ended ${some(group.length, "attempt")} of ${stagesOf(group)}.`,
+    );
+  if (byCause.size > MOST_INCIDENTS) lines.push(`And ${byCause.size - MOST_INCIDENTS} more like these.`);
+  const redone = attempts.filter(([, , , , , , state]) => state === "redone");
+  if (redone.length)
+    lines.push(
+      `${some(redone.length, "finished task")} of ${stagesOf(redone)} ran again, because the output was lost and still needed.`,
+    );
+  const copies = attempts.filter(([, , , , , , , copy]) => copy);
+  const winners = copies.filter(([, , , , , , state]) => state === "finished" || state === "redone");
+  if (copies.length)
+    lines.push(
+      `${some(copies.length, "slow task")} of ${stagesOf(copies)} got a copy on another worker, of which ${winners.length} won.`,
+    );
+  return lines.length ? section("What happened", html("ul", {}, ...lines.map((line) => html("li", {}, line)))) : "";
+}
+
+/** @type {(run: Run, detail: Detail | undefined, width: number) => (HTMLElement | string)[]} */
+export function runView(run, detail, width) {
+  if (!detail)
+    return [summary(run), faint("A leader has the timelines of running runs, and of the last 20 that ended under it.")];
+  return [
+    summary(run),
+    incidents(detail),
+    timeline(detail, width),
+    graph(detail),
+    section(
+      "Stages",
+      table(detail.stages, {
+        Stage: (stage) => count(stage.id),
+        Does: (stage) => stage.name,
+        Tasks: (stage) => `${count(stage.finished)}/${count(stage.tasks)}`,
+        Running: (stage) => count(stage.running),
+        From: (stage) => millis(stage.start_millis),
+        To: (stage) => millis(stage.end_millis),
+        Work: (stage) => seconds(stage.task_seconds),
+      }),
+    ),
+    section(
+      "Operators",
+      table(detail.plan.operators, {
+        Step: (operator) => operator.step,
+        Operator: (operator) => operator.operator,
+        Class: (operator) => operator.class,
+        "Estimated rows": (operator) => count(operator.rows),
+        How: (operator) => operator.how,
+      }),
+    ),
+  ];
+}
