@@ -127,10 +127,11 @@ api() {
     -H @- "$scheme://reckon:$api_port$2" <<<"Authorization: Bearer $token"
 }
 
+# The others answer with an error that names the leader.
 ask_leader() {
   local name
   for name in "${coordinators[@]}"; do
-    api "$name" "$1" | grep . && return
+    api "$name" "$1" | jq -ce 'select(has("error") | not)' | grep . && return
   done
   return 1
 }
