@@ -145,6 +145,7 @@ public final class Transport implements AutoCloseable {
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(pipeline(tls, () -> new ChannelHandler[] {
+                    new Receipts.Giver(),
                     new LengthFieldBasedFrameDecoder(Frames.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
                     new Inbound(frames, receiver, bulkThread, backlogBytes)
                 }))
@@ -174,7 +175,7 @@ public final class Transport implements AutoCloseable {
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
-                .handler(pipeline(clientTls, () -> new ChannelHandler[] {new CloseOnError()}))
+                .handler(pipeline(clientTls, () -> new ChannelHandler[] {new Receipts.Taker(), new CloseOnError()}))
                 .connect(to.host(), to.port()));
         var _ = link.write(frames.encode(new Inbound.Hello(address, route.lane()), List.of()));
         links.put(route, link);
