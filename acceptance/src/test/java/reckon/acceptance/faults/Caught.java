@@ -3,18 +3,19 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import reckon.api.ApiJson;
+import reckon.api.RunDetail;
 import reckon.client.Client;
 import tools.jackson.databind.JsonNode;
 
 /**
  * A run that is held at a chosen moment, with every worker paused, so that a fault is certain to land inside it.
  *
- * @param busy the workers that had attempts at that moment, the busiest first; never empty
+ * @param busy the workers that were in the middle of an attempt; never empty
  */
 record Caught(Trial trial, Job job, Clients.Submission submission, String runId, List<Node> busy) {
     /** A run can slip past the moment. It is then checked like any other, and a new night is tried. */
@@ -83,7 +84,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
             List<Node> awake =
                     trial.cluster.workers.stream().filter(Node::isAwake).toList();
             trial.faults.pause(awake);
-            List<Node> busy = busy(trial).filter(counts).toList();
+            List<Node> busy = busy(trial, client, job).filter(counts).toList();
             if (!busy.isEmpty() && run.get().path("state").asString().equals("running")) {
                 return new Caught(trial, job, submission, submission.runId(), busy);
             }
@@ -93,15 +94,13 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
         throw new AssertionError("no run of " + first + " could be caught, so the fault never fired");
     }
 
-    private static Stream<Node> busy(Trial trial) {
-        return trial.cluster
-                .status()
-                .path("workers")
-                .valueStream()
-                .filter(worker -> worker.path("attempts").asInt() > 0)
-                .sorted(Comparator.comparingInt(
-                        worker -> -worker.path("attempts").asInt()))
-                .flatMap(worker -> trial.cluster.workers.stream()
-                        .filter(node -> node.id.equals(worker.path("id").asString())));
+    private static Stream<Node> busy(Trial trial, Client client, Job job) {
+        List<String> running = client.get(Client.runPath(job.key()) + "/detail").stream()
+                .flatMap(detail -> detail.path("attempts").valueStream())
+                .map(attempt -> ApiJson.MAPPER.treeToValue(attempt, RunDetail.Attempt.class))
+                .filter(attempt -> attempt.startMillis() >= 0 && attempt.endMillis() < 0)
+                .map(RunDetail.Attempt::worker)
+                .toList();
+        return trial.cluster.workers.stream().filter(worker -> running.contains(worker.id));
     }
 }

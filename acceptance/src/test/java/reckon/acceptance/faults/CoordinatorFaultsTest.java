@@ -65,7 +65,7 @@ class CoordinatorFaultsTest extends SharedTrial {
     }
 
     @Test
-    void anOldLeaderWakesWithEveryReportOfAPublishedRun() {
+    void anOldLeaderWakesAfterPublication() {
         Caught run = Caught.afterWriting(trial, Job.of("late", Pipeline.BILLING));
         Node leader = cluster.leader();
         faults.pause(List.of(leader));

@@ -27,7 +27,8 @@ class WorkerFaultsTest extends SharedTrial {
     @ParameterizedTest
     @ValueSource(strings = {"stream", "keep", "durable"})
     void rowsRoutedByRandomAppearOnceWithOneValue(String edges) {
-        destroyBusiestWorker(Job.of("draws-" + edges, Pipeline.DRAWS).planned("auto", edges), 0.6);
+        destroyOneWorker(Caught.atProgress(
+                trial, Job.of("draws-" + edges, Pipeline.DRAWS).planned("auto", edges), 0.6));
     }
 
     @Test
@@ -45,13 +46,23 @@ class WorkerFaultsTest extends SharedTrial {
                 trial, Job.of("ids-" + plan, Pipeline.BILLING).planned(plan, edges));
         // Whichever of them numbered the invoices, nothing that they held is left.
         faults.wipe(cluster.workers);
+        long wipedAtMillis = System.currentTimeMillis();
         faults.revive(cluster.workers);
-        assertWorkWasRepeated(run.published());
+        // A leader without workers hands over, and its successor counts attempts from nothing.
+        assertThat(Trial.filesUnder(Path.of(run.published().path("output").asString(), "lines")))
+                .as("lines were written from a second numbering")
+                .anyMatch(file -> file.toFile().lastModified() > wipedAtMillis);
+    }
+
+    @Test
+    void everyLineKeepsItsInvoiceWhenOnlyTheWriterIsLost() {
+        destroyOneWorker(
+                Caught.whileWriting(trial, Job.of("writer", Pipeline.BILLING).planned("auto", "stream")));
     }
 
     @Test
     void aJoinWithAHotKeyLosesAPiece() {
-        destroyBusiestWorker(Job.of("skewed", Pipeline.SKEWED), 0.6);
+        destroyOneWorker(Caught.whileWriting(trial, Job.of("skewed", Pipeline.SKEWED)));
     }
 
     @Test
@@ -153,8 +164,7 @@ class WorkerFaultsTest extends SharedTrial {
         var _ = run.published();
     }
 
-    private void destroyBusiestWorker(Job job, double progress) {
-        Caught run = Caught.atProgress(trial, job, progress);
+    private void destroyOneWorker(Caught run) {
         faults.wipe(List.of(run.busy().getFirst()));
         assertWorkWasRepeated(run.published());
     }
