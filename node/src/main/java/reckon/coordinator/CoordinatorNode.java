@@ -124,6 +124,9 @@ public final class CoordinatorNode implements AutoCloseable {
         public void onMessage(String from, Object message, List<byte[]> payloads) {
             if (message instanceof Message.Knock knock) {
                 started.join().tellCoordinators(knock.from());
+                if (knock.stranded() && leadership.isEmpty()) {
+                    started.join().tellOfStranded(knock.from());
+                }
             }
             if (message instanceof Message report) {
                 leadership.ifPresent(leader -> leader.scheduler().onMessage(report));

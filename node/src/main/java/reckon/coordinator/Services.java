@@ -16,10 +16,17 @@ record Services(
         ClusterPlanning planning,
         Changes changes) {
     void tellCoordinators(String worker) {
-        List<String> addresses = majority.ledger().members().stream()
+        transport.send(worker, new Message.Coordinators(coordinators()));
+    }
+
+    void tellOfStranded(String worker) {
+        coordinators().forEach(coordinator -> transport.send(coordinator, new Message.Stranded(worker)));
+    }
+
+    private List<String> coordinators() {
+        return majority.ledger().members().stream()
                 .map(member ->
                         Ports.forWorkers(CoordinatorConfig.addressOf(member)).toString())
                 .toList();
-        transport.send(worker, new Message.Coordinators(addresses));
     }
 }

@@ -19,6 +19,10 @@ final class Session {
     /** Terms start again in a recovered ledger. An old leader can waste work, but the ledger refuses its commits. */
     private static final long FORGET_TERM_MILLIS = 30_000;
 
+    private static final long STRANDED_FROM_MILLIS = 1_500;
+    /** Workers that no leader can reach must not keep the leadership rotating, or their runs would never fail. */
+    private static final long STRANDED_UNTIL_MILLIS = 20_000;
+
     final WorkerInfo worker;
     private final Set<String> coordinators;
     private final WorkerEffects effects;
@@ -33,6 +37,9 @@ final class Session {
     private long sent;
     private long received;
     private long heardMillis;
+    /** Of the last order, which shows that messages pass both ways. */
+    private long ledMillis;
+
     private long nextBeatMillis;
 
     Session(WorkerInfo worker, List<String> coordinators, WorkerEffects effects, long clockMillis) {
@@ -70,6 +77,7 @@ final class Session {
         }
         open = message.sequence() == received++;
         heardMillis = now;
+        ledMillis = now;
         return open;
     }
 
@@ -100,8 +108,13 @@ final class Session {
         if (!open || silentMillis > (long) QUIET_HEARTBEATS * heartbeatMillis) {
             coordinators.stream()
                     .filter(coordinator -> !open || !coordinator.equals(leader))
-                    .forEach(coordinator -> effects.send(coordinator, new Message.Knock(worker.address())));
+                    .forEach(coordinator ->
+                            effects.send(coordinator, new Message.Knock(worker.address(), isStranded())));
         }
+    }
+
+    private boolean isStranded() {
+        return !open && now - ledMillis >= STRANDED_FROM_MILLIS && now - ledMillis < STRANDED_UNTIL_MILLIS;
     }
 
     void setHeartbeatMillis(int millis) {

@@ -55,7 +55,7 @@ public final class WorkerCore {
     public void receive(Message message, List<Page> pages, long nowMillis) {
         session.setClock(nowMillis);
         switch (message) {
-            case Message.Knock _, Message.FromWorker _ -> {}
+            case Message.Knock _, Message.Stranded _, Message.FromWorker _ -> {}
             case Message.Coordinators members -> session.learn(members.addresses());
             case Message.Invite invite -> {
                 if (session.accept(invite)) {

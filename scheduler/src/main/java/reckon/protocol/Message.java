@@ -12,14 +12,23 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message
         permits Message.Knock,
+                Message.Stranded,
                 Message.Coordinators,
                 Message.Invite,
                 Message.FromWorker,
                 Message.FromLeader,
                 Message.Relay,
                 PeerMessage {
-    /** From a worker without a session, to every coordinator. Only the leader answers. */
-    record Knock(String from) implements Message {}
+    /**
+     * From a worker without a session, to every coordinator. Only the leader answers.
+     *
+     * @param stranded it has had no leader for longer than an election takes, but not yet for so long that every
+     *     coordinator has been tried
+     */
+    record Knock(String from, boolean stranded) implements Message {}
+
+    /** From a coordinator that a stranded worker knocked on, to the others, one of which may be a leader that is deaf. */
+    record Stranded(String worker) implements Message {}
 
     /** The present members, in answer to a knock and after a replacement: a worker's own list may be out of date. */
     record Coordinators(List<String> addresses) implements Message {}

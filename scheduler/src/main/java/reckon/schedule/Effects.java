@@ -27,7 +27,7 @@ public interface Effects {
     /** An agreed choice was lost. Record a new execution, then {@link Scheduler#start} that. */
     void restart(String runId, int execution, String cause);
 
-    /** This leader has lost most of its workers; another may reach them. It carries on until it is deposed. */
+    /** Most workers reach another coordinator, but not this leader. It carries on until it is deposed. */
     void handOver(String reason);
 
     /** For the log: a worker came or went, or an attempt failed or was copied. */

@@ -3,6 +3,7 @@ package reckon.schedule;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import reckon.plan.ReckonException.Kind;
@@ -75,8 +76,8 @@ final class Faults {
     }
 
     /**
-     * Both ends are alive, but one does not hear the other. Moving the consumer is cheap, so that comes first. A worker
-     * that is part of several such pairs is the likely cause, and sits out.
+     * Both ends are alive, but one does not hear the other. Moving the consumer is cheap, so that comes first. If it
+     * happens again one end sits out, or every later stage would wait for the same silence.
      */
     void unheard(Attempt attempt, String sourceAddress) {
         Member source = run.members.alive(sourceAddress);
@@ -85,7 +86,7 @@ final class Faults {
         }
         Task task = attempt.task;
         Member consumer = attempt.member;
-        run.share(source).accusers.add(consumer.info.machine());
+
         run.share(consumer).accused.add(source.info.machine());
         String note = "worker " + consumer.info.id() + " cannot hear worker " + source.info.id();
         run.note(task + " moves, since " + note);
@@ -93,7 +94,7 @@ final class Faults {
         task.barred.add(consumer);
         if (run.share(consumer).accused.size() > 1) {
             shunForAWhile(consumer, false, note);
-        } else if (++task.complaints > 1 || run.share(source).accusers.size() > 1) {
+        } else if (isConfirmed(source, attempt) || ++task.complaints > 1) {
             task.complaints = 0;
             task.barred.clear();
             shunForAWhile(source, true, note);
@@ -101,9 +102,16 @@ final class Faults {
         lineage.consider(task);
     }
 
+    /** Attempts that waited side by side on one machine are one witness, and it may be the one that is cut off. */
+    private boolean isConfirmed(Member source, Attempt witness) {
+        Map<String, Long> accusers = run.share(source).accusers;
+        Long earlierMillis = accusers.putIfAbsent(witness.member.info.machine(), run.now);
+        return accusers.size() > 1 || (earlierMillis != null && witness.assignedMillis >= earlierMillis);
+    }
+
     private void shunForAWhile(Member member, boolean unreachable, String why) {
         if (run.members.all().stream().anyMatch(other -> !other.equals(member) && run.isUsable(other))) {
-            shun(member, run.now + SHUN_MILLIS, unreachable, why);
+            shun(member, run.now + SHUN_MILLIS * (1 + run.share(member).pardons), unreachable, why);
         }
     }
 
@@ -170,6 +178,7 @@ final class Faults {
         shunned.remove(member);
         share.unreachable = false;
         share.full = false;
+        share.pardons++;
         share.failures = 0;
         share.accusers.clear();
         share.accused.clear();

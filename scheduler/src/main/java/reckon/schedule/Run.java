@@ -2,6 +2,7 @@ package reckon.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +26,9 @@ final class Run {
         /** The tasks of which it is, or was, a holder. */
         final Set<Task> held = new LinkedHashSet<>();
 
-        final Set<String> accusers = new TreeSet<>();
+        /** The machines that could not hear it, and when each first said so. */
+        final Map<String, Long> accusers = new HashMap<>();
+        /** The machines that it could not hear. */
         final Set<String> accused = new TreeSet<>();
         /** It is given no work until then. */
         long shunnedUntilMillis = -1;
@@ -35,6 +38,8 @@ final class Run {
         boolean full;
 
         int failures;
+
+        int pardons;
     }
 
     final RunRequest request;

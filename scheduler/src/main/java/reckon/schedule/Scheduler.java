@@ -28,7 +28,7 @@ public final class Scheduler {
 
     private static final long LONGEST_SETTLE_MILLIS = 2_000;
     private static final long ASK_AGAIN_MILLIS = 300;
-    private static final long HAND_OVER_MILLIS = 2_000;
+
     private static final long NO_WORKERS_MILLIS = 30_000;
     /** By then the host has started every run that it takes over, so the workers' other runs are left-overs. */
     private static final long ORPHAN_MILLIS = 30_000;
@@ -48,6 +48,7 @@ public final class Scheduler {
 
     private final Effects effects;
     private final Membership members;
+    private final StrandedWorkers stranded;
     private final long startMillis;
     private final Map<String, Pending> pending = new LinkedHashMap<>();
     private final Map<String, RunDriver> runs = new LinkedHashMap<>();
@@ -55,13 +56,12 @@ public final class Scheduler {
     private long now;
     private long tickMillis;
     private long staffedMillis;
-    private long mostlyStaffedMillis;
-    private int mostWorkers;
 
     /** @param address this leader's, which workers send to */
     public Scheduler(String address, long term, long nowMillis, Effects effects) {
         this.effects = effects;
         this.members = new Membership(address, term, effects, new WorkerEvents());
+        this.stranded = new StrandedWorkers(members, effects, nowMillis);
         this.startMillis = nowMillis;
         this.tickMillis = nowMillis;
         this.now = nowMillis;
@@ -75,9 +75,7 @@ public final class Scheduler {
         }
         end(request.runId(), nowMillis);
         ended.remove(request.runId());
-        if (runs.isEmpty() && pending.isEmpty()) {
-            mostWorkers = 0;
-        }
+
         staffedMillis = now;
         pending.put(request.name(), new Pending(request));
         beginPending();
@@ -112,6 +110,8 @@ public final class Scheduler {
         setTime(nowMillis);
         if (message instanceof Message.Knock knock) {
             members.knocked(knock.from(), now);
+        } else if (message instanceof Message.Stranded(String worker)) {
+            stranded.heard(worker, now);
         } else if (message instanceof Message.FromWorker fromWorker) {
             members.receive(fromWorker, now);
             dispatch(members.alive(fromWorker.from()));
@@ -227,13 +227,8 @@ public final class Scheduler {
     }
 
     private void watchStaffing() {
-        mostWorkers = Math.max(mostWorkers, members.aliveCount());
+        stranded.tick(now);
         staffedMillis = members.aliveCount() > 0 ? now : staffedMillis;
-        mostlyStaffedMillis = 2 * members.aliveCount() >= mostWorkers ? now : mostlyStaffedMillis;
-        if (now - mostlyStaffedMillis > HAND_OVER_MILLIS && !going().isEmpty()) {
-            effects.handOver("Only " + members.aliveCount() + " of " + mostWorkers + " workers can be reached");
-            mostWorkers = members.aliveCount();
-        }
         if (now - staffedMillis > NO_WORKERS_MILLIS) {
             String cause = "No worker has been reachable for " + NO_WORKERS_MILLIS / 1000 + " s";
             going().forEach(driver -> driver.run.fail(Kind.TRANSIENT, cause));

@@ -61,6 +61,13 @@ final class SimulatedCoordinator extends Node {
 
     @Override
     void receive(Message message, List<SimulatedPage.Content> payloads) {
+        if (message instanceof Message.Knock knock) {
+            simulation.network.send(this, knock.from(), new Message.Coordinators(Consensus.ADDRESSES), List.of());
+        }
+        if (message instanceof Message.Knock knock && knock.stranded() && leadership == null) {
+            Consensus.ADDRESSES.forEach(
+                    other -> simulation.network.send(this, other, new Message.Stranded(knock.from()), List.of()));
+        }
         schedule(scheduler -> scheduler.receive(message, events.millis()));
     }
 

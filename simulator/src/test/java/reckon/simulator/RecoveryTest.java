@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -222,6 +223,45 @@ class RecoveryTest {
                 .run();
         assertThat(night.seconds()).isLessThan(12);
         assertThat(night.simulation.consensus.term()).isEqualTo(2);
+    }
+
+    @Test
+    void anIdleLeaderHandsOverAndSoDoesOneThatNeverHadAWorker() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build());
+        List<Node> deaf = new ArrayList<>(List.of(night.leader()));
+        night.faults.cut(
+                "deaf leaders", (from, to) -> from instanceof SimulatedWorker && deaf.contains(to), Faults.FOR_GOOD);
+        night.simulation.events.runUntil(() -> night.simulation.consensus.term() == 2, 10);
+        deaf.add(night.leader());
+        assertThat(deaf).doesNotHaveDuplicates();
+        assertThat(night.run().seconds()).isLessThan(20);
+        assertThat(night.leader()).isNotIn(deaf);
+    }
+
+    @Test
+    void workersThatHearNoCoordinatorDoNotRotateTheLeadershipForEver() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> s.faults.cut("deaf workers", (_, to) -> to instanceof SimulatedWorker, Faults.FOR_GOOD))
+                .run();
+        assertThat(night.simulation.consensus.term()).isGreaterThan(2);
+        assertThat(night.run.failures).singleElement().asString().contains("No worker");
+        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
+                .isLessThan(60);
+    }
+
+    @Test
+    void aLastingCutBetweenTwoWorkersIsNotPaidForAtEveryStage() {
+        var plan = new PlanBuilder();
+        int stage = plan.stage(8, 0.1);
+        for (int hop = 0; hop < 20; hop++) {
+            stage = plan.stage(8, 0.1, plan.hash(stage, 8, 4_000_000));
+        }
+        Scenario calm = new Scenario(ClusterModel.of(4, 1, 1), plan.build(), 1).run();
+        Scenario night = new Scenario(ClusterModel.of(4, 1, 1), plan.build(), 1)
+                .at(0, s -> s.faults.cutOneWay(s.machine(1), s.machine(2), Faults.FOR_GOOD))
+                .run();
+        assertThat(night.timeline()).anyMatch(attempt -> attempt.note().contains("cannot hear"));
+        assertThat(night.seconds()).isLessThan(1.5 * calm.seconds() + 5);
     }
 
     @Test
