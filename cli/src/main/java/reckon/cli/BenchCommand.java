@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reckon.example.Benchmark;
+import reckon.example.Fault;
 import reckon.example.PreparedNight;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
@@ -57,6 +59,14 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path folder;
 
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "KIND@SECONDS",
+            description =
+                    "After those, for each fault a calm run and a run that suffers it: destroy-worker, pause-worker, kill-leader, pause-leader, or random-kills with that mean gap.")
+    List<String> faults = new ArrayList<>();
+
     @Parameters(paramLabel = "RUN_OPTION", description = "After --: more options for `run`, such as --without RULE.")
     List<String> runOptions = new ArrayList<>();
 
@@ -64,6 +74,7 @@ final class BenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Layout.Size clusterSize = size.orElse(Layout.Size.forThisMachine());
         List<String> pin = cores == 0 ? List.of() : List.of("taskset", "-c", firstCore + "-" + (firstCore + cores - 1));
+        List<Fault> schedule = faults.stream().map(Fault::parse).toList();
         List<Benchmark.Timing> timings = new ArrayList<>();
         try (TemporaryCluster temporary = new TemporaryCluster(
                 folder == null ? TemporaryCluster.usualParent() : Files.createDirectories(folder))) {
@@ -74,18 +85,44 @@ final class BenchCommand implements Callable<Integer> {
             arguments.addAll(runOptions);
             Benchmark benchmark = new Benchmark(temporary.start(clusterSize, pin), pin, arguments);
             for (int run = 1; run <= Math.max(1, runs); run++) {
-                timings.add(benchmark.run("run-" + run));
+                timings.add(benchmark.run("run-" + run, Optional.empty()));
                 System.out.println(describe(timings.getLast()));
+            }
+            for (Fault fault : schedule) {
+                Benchmark.Timing calm = benchmark.run("calm-" + timings.size(), Optional.empty());
+                Benchmark.Timing troubled = benchmark.run("troubled-" + timings.size(), Optional.of(fault));
+                timings.addAll(List.of(calm, troubled));
+                System.out.println(compare(fault, calm, troubled));
             }
             for (int run = 0; run < timings.size(); run++) {
                 System.out.println(prepared.check(
                         Path.of(timings.get(run).run().path("output").asString()), run));
             }
         }
-        timings.sort(Comparator.comparingDouble(Benchmark.Timing::seconds));
-        Benchmark.Timing median = timings.get(timings.size() / 2);
+        List<Benchmark.Timing> plain = timings.stream()
+                .limit(Math.max(1, runs))
+                .sorted(Comparator.comparingDouble(Benchmark.Timing::seconds))
+                .toList();
+        Benchmark.Timing median = plain.get(plain.size() / 2);
         System.out.printf(Locale.ROOT, "%.2f seconds, %.1f CPU seconds%n", median.seconds(), median.cpuSeconds());
         return Main.DONE;
+    }
+
+    private static String compare(Fault fault, Benchmark.Timing calm, Benchmark.Timing troubled) {
+        JsonNode run = troubled.run();
+        return String.format(
+                Locale.ROOT,
+                "%s struck %d: %.2f s against %.2f s calm, %.1f%% redone, %.1f%% on copies",
+                fault,
+                troubled.struck(),
+                troubled.seconds(),
+                calm.seconds(),
+                100
+                        * run.path("redone_seconds").asDouble()
+                        / calm.run().path("task_seconds").asDouble(),
+                100
+                        * run.path("speculative_seconds").asDouble()
+                        / calm.run().path("task_seconds").asDouble());
     }
 
     private static String describe(Benchmark.Timing timing) {

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import reckon.api.ApiJson;
 import reckon.local.Installation;
 import reckon.local.LocalCluster;
+import reckon.local.NodeProcess;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
@@ -17,10 +19,14 @@ import tools.jackson.databind.JsonNode;
 public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String> runArguments) {
     private static final double CLOCK_TICKS_PER_SECOND = 100;
 
-    /** @param seconds from the client's start to its end */
-    public record Timing(double seconds, double cpuSeconds, JsonNode run) {}
+    /**
+     * @param seconds from the client's start to its end
+     * @param cpuSeconds meaningless when a node was killed
+     * @param struck how many nodes a fault hit before the client ended
+     */
+    public record Timing(double seconds, double cpuSeconds, int struck, JsonNode run) {}
 
-    public Timing run(String key) throws IOException, InterruptedException {
+    public Timing run(String key, Optional<Fault> fault) throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(
                 "run",
                 "--json",
@@ -30,21 +36,30 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
                 "--cluster",
                 cluster.folder().toString()));
         arguments.addAll(runArguments);
+        List<NodeProcess> targets =
+                fault.map(planned -> planned.targets(cluster)).orElse(List.of());
+        Path printed = cluster.folder().resolve("printed.json");
         double cpuBefore = cpuSeconds();
         long startNanos = System.nanoTime();
         Process client = Installation.reckon(wrapper, arguments)
+                .redirectOutput(printed.toFile())
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
-        byte[] printed = client.getInputStream().readAllBytes();
+        CompletableFuture<Long> endNanos = client.onExit().thenApply(_ -> System.nanoTime());
+        int struck = fault.isPresent() ? fault.get().strike(client, targets, cluster, wrapper) : 0;
         int exitCode = client.waitFor();
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        double seconds = (endNanos.join() - startNanos) / 1e9;
         JsonNode run = ApiJson.MAPPER.readTree(printed);
         if (exitCode != 0) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
                     "the run failed: " + run.path("error").asString(""));
         }
-        return new Timing(seconds, cpuSeconds() - cpuBefore, run);
+        Timing timing = new Timing(seconds, cpuSeconds() - cpuBefore, struck, run);
+        if (struck > 0) {
+            LocalCluster.start(cluster.folder(), cluster.size(), wrapper);
+        }
+        return timing;
     }
 
     private double cpuSeconds() throws IOException {

@@ -103,6 +103,15 @@ public final class LocalCluster {
         return cluster;
     }
 
+    /** Does not wait for them. */
+    public void startMissing(List<String> wrapper) throws IOException {
+        for (NodeProcess node : nodes()) {
+            if (node.process().isEmpty()) {
+                node.start(wrapper, options(node, layout()));
+            }
+        }
+    }
+
     public void stop() {
         stop(nodes());
     }
@@ -126,11 +135,7 @@ public final class LocalCluster {
                 TRUNCATE_EXISTING,
                 SYNC);
         Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
-        for (NodeProcess node : nodes()) {
-            if (node.process().isEmpty()) {
-                node.start(wrapper, options(node, layout));
-            }
-        }
+        startMissing(wrapper);
         new Readiness(this).await();
     }
 

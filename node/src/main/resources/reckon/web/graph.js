@@ -7,7 +7,7 @@ import { bytes } from "./format.js";
 const WIDTH = 142;
 const HEIGHT = 50;
 const GAP = 28;
-const LETTERS = 23;
+const LETTERS = 21;
 
 /** Each stage stands one column after its latest producer. @param {Detail} detail */
 function places({ plan }) {
@@ -76,7 +76,7 @@ export function graph(detail) {
     "Plan",
     svg(
       "svg",
-      size,
+      { ...size, viewBox: `0 0 ${size.width} ${size.height}`, class: size.width < 1.4 * innerWidth ? "fitted" : "" },
       ...plan.edges.flatMap((edge) => edge.to.map((to) => line(edge, at[edge.from], at[to]))),
       ...plan.stages.map((stage) => box(stage, detail.stages[stage.id], at[stage.id])),
     ),

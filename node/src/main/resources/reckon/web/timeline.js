@@ -97,7 +97,7 @@ export function timeline(detail, width) {
   const laneHeight = Math.min(16, TALLEST / Math.max(1, lanes));
   const height = lanes * laneHeight;
   const x = (/** @type {number} */ time) =>
-    LABEL_WIDTH + (time / Math.max(1, detail.now_millis)) * (width - LABEL_WIDTH - 30);
+    LABEL_WIDTH + (time / Math.max(1, detail.now_millis)) * (width - LABEL_WIDTH - 40);
   const canvas = html("canvas", {
     width: width * devicePixelRatio,
     height: (height + AXIS_HEIGHT) * devicePixelRatio,

@@ -55,6 +55,27 @@ class SettlementTest {
     }
 
     @Test
+    void theBenchmarkChecksEveryRunAndEndsWithItsFigures() {
+        String printed = Reckon.call(
+                        "bench",
+                        "--events",
+                        "1e5",
+                        "--workers",
+                        2,
+                        "--slots",
+                        1,
+                        "--worker-memory",
+                        "600m",
+                        "--faults",
+                        "destroy-worker@0.3")
+                .expect(0)
+                .out();
+        assertThat(printed)
+                .contains("destroy-worker@0.3 struck 1", "equal: 7 tables\n".repeat(3))
+                .containsPattern("\n[0-9.]+ seconds, [0-9.]+ CPU seconds\n$");
+    }
+
+    @Test
     void withoutAMajorityNothingIsPublished() throws IOException {
         try (RunningCluster cluster =
                 new RunningCluster(folder, "--workers", 1, "--slots", 1, "--worker-memory", "600m")) {
