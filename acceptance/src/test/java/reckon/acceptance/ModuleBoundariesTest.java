@@ -49,10 +49,30 @@ class ModuleBoundariesTest {
     void nothingButTheCommandsKnowsTheExample() {
         classes()
                 .that()
-                .resideInAPackage("reckon.example..")
+                .resideInAnyPackage("reckon.example..", "reckon.audit..")
                 .should()
                 .onlyHaveDependentClassesThat()
-                .resideInAnyPackage("reckon.example..", "reckon.cli..")
+                .resideInAnyPackage("reckon.example..", "reckon.audit..", "reckon.cli..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theAuditSharesNoLogicWithTheEngineThatItJudges() {
+        noClasses()
+                .that()
+                .resideInAPackage("reckon.audit..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(PURE)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                        "reckon.columns..",
+                        "reckon.operators..",
+                        "reckon.input..",
+                        "reckon.parquet..",
+                        "reckon.duck..",
+                        "reckon.task..")
                 .check(PRODUCT);
     }
 }

@@ -32,13 +32,13 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NightWriter.Written written = NightWriter.write(night.night(), folder, night.format, share());
+        NightWriter.Written written = NightWriter.write(night.night(), folder, night.format, share(share, copies));
         printer.print(
                 written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
         return Main.DONE;
     }
 
-    private NightWriter.Share share() {
+    static NightWriter.Share share(String share, int copies) {
         String[] numbers = share.split("/");
         if (!share.matches("[0-9]{1,6}/[0-9]{1,6}")
                 || Integer.parseInt(numbers[0]) >= Integer.parseInt(numbers[1])

@@ -48,6 +48,7 @@ public final class Main {
             CompareCommand.class,
             GenerateCommand.class,
             BenchCommand.class,
+            AuditCommand.class,
             RehearseCommand.class);
 
     @Option(

@@ -29,9 +29,14 @@ public final class NightWriter {
     public record Share(int machine, int machines, int copies) {
         public static final Share WHOLE = new Share(0, 1, 1);
 
+        /** The machine that holds a file however few copies there are. */
+        public static int firstHolder(int file, int machines) {
+            return file % machines;
+        }
+
         /** A machine's files have their copies on many others, so that its loss is spread. */
         boolean holds(int file) {
-            int offset = Math.floorMod(machine - file, machines);
+            int offset = Math.floorMod(machine - firstHolder(file, machines), machines);
             return offset == 0
                     || (machines > 1
                             && new Random(file * 0x9E3779B97F4A7C15L)

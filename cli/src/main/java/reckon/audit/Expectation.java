@@ -1,0 +1,134 @@
+package reckon.audit;
+
+import static reckon.audit.Group.LEADER;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import reckon.example.Night;
+import reckon.example.NightWriter;
+import reckon.plan.ReckonException;
+import reckon.sql.Sql;
+
+/**
+ * Works out from a night's input what its settlement must be, and leaves those facts on the store. Events move once, to
+ * the reducer of their shipment. After that only sums move: by way of each customer's owner to the leader, and back.
+ *
+ * @param input where this shard has at least the files of which it is the first holder
+ * @param hard whether the key of step [1] lacks event_type
+ * @param mostReducers the store gets one request for each shard and reducer
+ */
+public record Expectation(Night night, Path input, boolean hard, int mostReducers) {
+    private static final int REDUCERS_PER_OWNER = 4;
+
+    /** The leader returns when the facts are stored, and the others when their part is done. */
+    public void compute(Shard shard) throws IOException {
+        List<String> names = night.files().stream().map(Night.File::name).toList();
+        if (names.stream().filter(Expectation::holdsEvents).count() < shard.count()) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the night has fewer files than there are shards");
+        }
+        var _ = Meeting.attend(shard, "expect", meeting -> {
+            List<Path> events = eventFiles(names, shard);
+            try (Database database = new Database(shard, List.of(input.toRealPath()))) {
+                database.set("day", Sql.literal(night.day().toString()));
+                database.set("hard", Boolean.toString(hard));
+                database.set("event_files", Database.paths(events));
+                database.set(
+                        "customers_file",
+                        Sql.literal(file("customers/customers").toString()));
+                database.set("rates_file", Sql.literal(file("rates/rates").toString()));
+                settle(
+                        new Mail(shard, meeting, database),
+                        holderOf(names.indexOf("customers/customers"), shard),
+                        holderOf(names.indexOf("rates/rates"), shard));
+            } catch (SQLException e) {
+                throw new IOException(e.getMessage(), e);
+            }
+            return shard;
+        });
+    }
+
+    private void settle(Mail mail, Group customersHolder, Group ratesHolder) throws IOException, SQLException {
+        int shards = mail.shard().count();
+        int reducerCount = Math.min(shards, mostReducers);
+        Group all = new Group(0, shards);
+        Group reducers = new Group(shards - reducerCount, reducerCount);
+        Group owners = new Group(0, Math.ceilDiv(reducerCount, REDUCERS_PER_OWNER));
+
+        mail.run(customersHolder, "expect/customers");
+        mail.send("holds", customersHolder);
+        mail.send("customers", customersHolder);
+        mail.run(ratesHolder, "expect/rates");
+        mail.send("rates", ratesHolder);
+        mail.run(all, "expect/scan");
+        if (hard) {
+            mail.copy("own_legs", all, LEADER);
+            mail.run(LEADER, "expect/legs");
+            mail.copy("legs", LEADER, all);
+            mail.run(all, "expect/rivals");
+        }
+        mail.spread("events", "shipment_id", all, reducers);
+        mail.receive("holds", customersHolder, reducers);
+        mail.receive("rates", ratesHolder, reducers);
+        mail.receive("customers", customersHolder, LEADER);
+
+        mail.run(reducers, "expect/resolve");
+        mail.copy("carrier_parts", reducers, LEADER);
+        mail.copy("depot_parts", reducers, LEADER);
+        mail.spread("weight_parts", "customer_id", reducers, owners);
+        mail.run(owners, "expect/weights");
+        mail.copy("weights", owners, LEADER);
+        mail.run(LEADER, "expect/terms");
+        mail.copy("carrier_ranks", LEADER, reducers);
+        mail.copy("terms", LEADER, reducers);
+        if (mail.shard().leads()) {
+            mail.discard("events", all);
+        }
+
+        mail.run(reducers, "expect/charges");
+        mail.copy("line_facts", reducers, LEADER);
+        mail.copy("freight_parts", reducers, LEADER);
+        mail.spread("total_parts", "customer_id", reducers, owners);
+        mail.run(owners, "expect/totals");
+        mail.copy("totals", owners, LEADER);
+        mail.run(LEADER, "expect/documents");
+        if (mail.shard().leads()) {
+            Path facts = mail.database().file("expected");
+            mail.database().write("FROM expected_out", facts);
+            mail.meeting().store().put(facts, mail.shard().expectationAddress());
+            mail.discard("weight_parts", reducers);
+            mail.discard("total_parts", reducers);
+        }
+    }
+
+    private List<Path> eventFiles(List<String> names, Shard shard) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int index = 0; index < names.size(); index++) {
+            if (holdsEvents(names.get(index)) && holderOf(index, shard).has(shard)) {
+                Path file = file(names.get(index));
+                if (!Files.exists(file)) {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            file + " is missing. Give the --events and --share with which the night was generated.");
+                }
+                files.add(file);
+            }
+        }
+        return files;
+    }
+
+    private Path file(String name) throws IOException {
+        return input.toRealPath().resolve(name + ".parquet");
+    }
+
+    private static boolean holdsEvents(String name) {
+        return name.startsWith("events/");
+    }
+
+    private static Group holderOf(int file, Shard shard) {
+        return Group.only(NightWriter.Share.firstHolder(file, shard.count()));
+    }
+}
