@@ -38,8 +38,8 @@ final class Simulation {
     BiConsumer<SimulatedWorker, Job> onFinish = (_, _) -> {};
     Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
     double rejectedShare;
-    /** How often a client submits its key again after a failure. */
-    int resubmissions;
+    /** A client submits its key again after the failure of a run that was admitted before this time. */
+    long forgivingUntilMillis;
 
     /** A real clock, for an experiment that measures what the scheduler's own code costs. */
     LongSupplier stopwatchNanos = () -> 0;
@@ -106,7 +106,7 @@ final class Simulation {
         boolean hasFailed = run != null && run.state() == Run.State.FAILED;
         if (run != null && hasFailed && !run.id().equals(failedRunId)) {
             submission.failures.add(run.result().error());
-            if (submission.failures.size() > resubmissions) {
+            if (run.admittedAtMillis() >= forgivingUntilMillis) {
                 undecided--;
                 return;
             }

@@ -1,0 +1,68 @@
+# What the simulator found, and what it could not
+
+## What is real in it
+
+`Scheduler`, `WorkerCore` and `LedgerState` are the product's. Tasks, pages, the network and Raft are models, and so is
+the coordinator's glue between scheduler and ledger. A task's value is a hash of every page that it read, in order, and
+of its attempt if it makes a choice. At each publication all values are compared with a reference, so one lost, repeated
+or unagreed page anywhere shows. It also checks one publication a key, gap-free series, that no page is read after it is
+freed, and that every page is freed in the end.
+
+## Does it catch anything?
+
+The first 1,000 seeds passed at the first try, which is no evidence for a checker. So six faults were planted in the
+product, one at a time, and 500 seeds run on each.
+
+| Planted | Nights that broke a promise or hung | Runs failed by the product's digests |
+|---|---|---|
+| Blocks' checksums are not compared | 27 | 3 |
+| A worker ignores gaps in the leader's messages | 36 | 0 |
+| A consumer does not ask a new leader again | 3 | 0 |
+| A job does not hold on to its input | 424 | 0 |
+| A choice is pushed before it is agreed | 1 | 15 |
+| Any attempt of a choice may serve its blocks | 0 | 3 |
+
+The last two show the digests doing their job: the run fails, and nothing wrong is published.
+
+## 10,000 seeds
+
+Random plans of 2 to 8 stages on 1 to 39 machines, with up to 11 faults in 8 s: kills, destroyed machines, pauses, cuts,
+rotten and full disks, failing tasks, and dropped, repeated, truncated and flipped messages. A client submits a failed
+key again only if its run was admitted before the faults stopped.
+
+They fired 58,654 faults. No promise was broken, all 20,065 keys were published, the slowest in under 64 s, and 303 runs
+started again for a lost choice. 267 runs failed loudly first: 265 for full disks, and 2 whose durable blocks could reach
+no other machine.
+
+At first the client gave up after three resubmissions. Seeds 2880 and 3848 used those up while the disk of their only
+machine kept filling, which showed nothing about the product. The present rule forgives no failure after the faults.
+
+"Published in the end" hid real faults, since a resubmission mends anything. Counting the causes of first failures found
+two, both mended in aa231b3:
+
+- Seeds 7244 and 7873 used up a task's 24 attempts within two seconds. A holder that lacked a block came back with each
+  inventory, the rerun was cancelled, and the block was found absent again.
+- In seed 8033 one cut between two of three machines failed a durable task: it tried three workers of the same machine.
+
+## What only real processes showed
+
+Copies started by a wrong estimate, streamed producers rerun for nothing (both were right, only wasteful, and the
+simulator asserted nothing on them), and a leader that never had a worker. Reading the kernel showed a wrong answer that
+the model of tasks cannot have: its cache of broadcast tables was keyed by run alone, so it could outlive a restart that
+made the choices anew.
+
+## The leader at 4,000 workers
+
+`Experiments leader N` runs ten scan tasks a worker, ten forwarded tasks and a gather into 32 partitions, with one machine
+of four workers lost. Times are the CPU time of the real code, JIT warm-up included, on a heavily loaded machine and with
+caches that the simulated workers keep cold. Sockets and TLS are not in them.
+
+| Workers | Tasks | Run | Scheduler | Encoding and decoding | Messages out | In | MB out | In |
+|---|---|---|---|---|---|---|---|---|
+| 1,000 | 20,033 | 20.7 s | 3.6 s | 3.1 s | 231,561 | 247,529 | 23.5 | 33.0 |
+| 4,000 | 80,033 | 21.5 s | 7.6 s | 3.9 s | 315,281 | 375,033 | 42.1 | 63.4 |
+
+That is 0.53 of a core at 4,000 workers, with no method standing out in a profile. Heartbeats are capped at 10,000 a
+second by stretching their interval, and are still most of the messages; a task costs three. With 32,000 messages a second
+through TLS on top, the leader may well pass one core, so groups of workers that merge reports may yet be needed. They were
+not built. Heartbeats pass through the scheduler's thread, which is safe because it discounts its own stalls.
