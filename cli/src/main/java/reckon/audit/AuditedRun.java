@@ -6,12 +6,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reckon.plan.Json;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Warehouse;
+import tools.jackson.core.JacksonException;
 
 /**
  * The tables to check.
@@ -46,6 +50,30 @@ public record AuditedRun(String id, List<File> files, SortedMap<String, Receipt.
             }
         }
         return new AuditedRun(String.valueOf(folder.toRealPath().getFileName()), files, new TreeMap<>());
+    }
+
+    /** Whether the client was told the same numbers as the warehouse. */
+    public Verdict.Finding comparedWith(String runJson) {
+        SortedMap<String, Receipt.Numbers> reported = new TreeMap<>();
+        try {
+            Json.TEXT
+                    .readTree(runJson)
+                    .path("series")
+                    .forEachEntry((series, numbers) -> reported.put(
+                            series,
+                            new Receipt.Numbers(
+                                    numbers.path("first").asLong(),
+                                    numbers.path("last").asLong(),
+                                    numbers.path("new").asBoolean())));
+        } catch (JacksonException e) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "--run-json is not what `run --json` prints", e);
+        }
+        String different = Stream.concat(drawn.keySet().stream(), reported.keySet().stream())
+                .filter(series -> !Objects.equals(drawn.get(series), reported.get(series)))
+                .distinct()
+                .collect(Collectors.joining(" "));
+        return new Verdict.Finding(
+                "series", "that `run --json` reported otherwise", "none", different.isEmpty() ? "none" : different);
     }
 
     /** The files are dealt out largest first. */

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import reckon.api.ApiJson;
 import reckon.audit.AuditedRun;
 import reckon.audit.Expectation;
 import reckon.audit.RunCheck;
@@ -18,8 +17,6 @@ import reckon.audit.Shard;
 import reckon.audit.Verdict;
 import reckon.example.NightWriter;
 import reckon.plan.ReckonException;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "audit",
@@ -131,7 +128,7 @@ final class AuditCommand {
             if (led.isEmpty()) {
                 return Main.DONE;
             }
-            Verdict verdict = runJson == null ? led.get() : led.get().with(reportedSeries(run, runJson));
+            Verdict verdict = runJson == null ? led.get() : led.get().with(run.comparedWith(Files.readString(runJson)));
             printer.print(verdict, verdict::text);
             return verdict.right() ? Main.DONE : Main.FAILED;
         }
@@ -144,21 +141,6 @@ final class AuditCommand {
                 return AuditedRun.published(warehouse, key);
             }
             throw new ReckonException(ReckonException.Kind.USAGE, "give either --warehouse and --key, or --tables");
-        }
-
-        private static Verdict.Finding reportedSeries(AuditedRun run, Path file) throws IOException {
-            try {
-                JsonNode reported =
-                        ApiJson.MAPPER.readTree(Files.readAllBytes(file)).path("series");
-                JsonNode published = ApiJson.MAPPER.readTree(ApiJson.MAPPER.writeValueAsBytes(run.drawn()));
-                return new Verdict.Finding(
-                        "series",
-                        "as `run --json` reported them",
-                        "true",
-                        Boolean.toString(reported.equals(published)));
-            } catch (JacksonException e) {
-                throw new ReckonException(ReckonException.Kind.USAGE, file + " is not what `run --json` prints", e);
-            }
         }
     }
 }

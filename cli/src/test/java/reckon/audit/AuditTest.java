@@ -115,6 +115,15 @@ class AuditTest {
     }
 
     @Test
+    void comparesTheSeriesThatTheClientPrinted() {
+        AuditedRun run = new AuditedRun("run", List.of(), new TreeMap<>(Map.of("STM", new Numbers(5, 9, false))));
+        String printed = "{\"series\": {\"STM\": {\"first\": 5, \"last\": 9, \"new\": false}}}";
+        assertThat(run.comparedWith(printed).holds()).isTrue();
+        assertThat(run.comparedWith(printed.replace('5', '4')).found()).isEqualTo("STM");
+        assertThat(run.comparedWith("{}").found()).isEqualTo("STM");
+    }
+
+    @Test
     void aShardThatFailsEndsTheWaitOfTheOthers() {
         assertThatThrownBy(() -> new Expectation(NIGHT, folder.resolve("main"), false, 2).compute(shard(1, 2, "fails")))
                 .hasMessageContaining("is missing");
