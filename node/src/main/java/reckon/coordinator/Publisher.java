@@ -36,6 +36,7 @@ final class Publisher implements AutoCloseable {
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
     private volatile @Nullable List<Receipt> unknownRuns;
     private volatile @Nullable String trouble;
+    private volatile boolean hasWorked;
     private long lastSuccessNanos = System.nanoTime();
 
     Publisher(Majority majority, Warehouse warehouse, Changes changes) {
@@ -83,6 +84,11 @@ final class Publisher implements AutoCloseable {
         return Optional.ofNullable(trouble);
     }
 
+    /** An earlier leader may have called a run published, and this one must not call it committed again. Blocks. */
+    void awaitFirstPass() {
+        var _ = changes.await(Majority.TIMEOUT, () -> hasWorked || isClosed());
+    }
+
     /** Present if this leader has seen the run become visible. */
     Optional<Long> visibleAtMillis(String runId) {
         return Optional.ofNullable(visibleAtMillis.get(runId));
@@ -121,6 +127,10 @@ final class Publisher implements AutoCloseable {
             lastSuccessNanos = System.nanoTime();
         } catch (RuntimeException e) {
             onFailure(e);
+        }
+        if (!hasWorked) {
+            hasWorked = true;
+            changes.signal();
         }
     }
 

@@ -21,6 +21,9 @@ record RunViews(Services services, Publisher publisher, SchedulerHost scheduler)
     }
 
     RunStatus status(Run run) {
+        if (run.state() == Run.State.COMMITTED) {
+            publisher.awaitFirstPass();
+        }
         Run.State state = stateOf(run);
         Optional<SchedulerHost.Progress> progress =
                 state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
