@@ -42,7 +42,8 @@ public final class GatedRpcType implements RpcType {
         return new GrpcFactory(parameters) {
             @Override
             public GrpcServices newRaftServerRpc(RaftServer server) {
-                return new GatedServices((GrpcServicesImpl) super.newRaftServerRpc(server), gate);
+                GrpcServicesImpl plain = (GrpcServicesImpl) super.newRaftServerRpc(server);
+                return new GatedServices(plain, gate, new Reconnection(plain));
             }
 
             @Override
@@ -59,26 +60,45 @@ public final class GatedRpcType implements RpcType {
         }
 
         @Override
+        public void run() throws IOException {
+            Thread watcher =
+                    Thread.ofVirtual().start(() -> services().reconnection().watch(getFollower()));
+            try {
+                super.run();
+            } finally {
+                watcher.interrupt();
+            }
+        }
+
+        @Override
         public GrpcServicesImpl getServerRpc() {
-            return ((GatedServices) getServer().getRaftServer().getServerRpc()).plain();
+            return services().plain();
+        }
+
+        private GatedServices services() {
+            return (GatedServices) getServer().getRaftServer().getServerRpc();
         }
     }
 
-    private record GatedServices(GrpcServicesImpl plain, Gate gate) implements GrpcServices {
+    private record GatedServices(GrpcServicesImpl plain, Gate gate, Reconnection reconnection) implements GrpcServices {
         @Override
         public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
             if (!gate.isOpen()) {
                 throw new IOException("this member has not joined yet");
             }
+            RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
             try {
+                RequestVoteReplyProto vote = plain.requestVote(request);
+                reconnection.answered(voter);
                 // The library discounts a vote that shows an empty log, and then no recovery could elect a leader.
                 // A voter has passed its gate, which is the stronger check.
-                return plain.requestVote(request).toBuilder().clearLastEntry().build();
+                return vote.toBuilder().clearLastEntry().build();
             } catch (StatusRuntimeException e) {
                 if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
                     // gRPC would back off for up to two minutes from a peer that has been down for long.
-                    plain.handleException(
-                            RaftPeerId.valueOf(request.getServerRequest().getReplyId()), e, true);
+                    plain.handleException(voter, e, true);
+                } else {
+                    reconnection.unanswered(voter);
                 }
                 throw e;
             }
