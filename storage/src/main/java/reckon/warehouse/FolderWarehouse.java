@@ -45,6 +45,7 @@ final class FolderWarehouse implements Warehouse {
                         ReckonException.Kind.USAGE,
                         place + " exists, and is not a published run. Move it away, or use another key.");
             }
+            read(place, false).ifPresent(manifest -> manifest.checkHasKey(key, place.toString()));
         } catch (IOException e) {
             throw ReckonException.of("read " + place, e);
         }
@@ -91,7 +92,7 @@ final class FolderWarehouse implements Warehouse {
         List<String> names = Names.ofParts(publication.files());
         List<OutputFile> linked = new ArrayList<>();
         for (OutputFile file : publication.files()) {
-            String table = Names.encode(file.table());
+            String table = Names.ofTable(file.table());
             if (tables.add(table)) {
                 disk.createFolder(draft.resolve(table));
             }
@@ -143,7 +144,8 @@ final class FolderWarehouse implements Warehouse {
         try {
             List<Receipt> receipts = new ArrayList<>();
             for (Path child : disk.list(layout.warehouse())) {
-                if (Files.isDirectory(child)) {
+                // A folder that cannot be examined must fail the listing, or its run's numbers could be drawn again.
+                if (!Files.isRegularFile(child)) {
                     read(child, false).ifPresent(manifest -> receipts.add(manifest.receipt()));
                 }
             }

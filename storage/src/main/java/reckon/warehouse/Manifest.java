@@ -56,6 +56,16 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
                 .readValue(parser);
     }
 
+    /** A run may have been moved or copied to another key's place, and some file systems ignore case. */
+    void checkHasKey(String key, String location) {
+        if (!receipt.key().equals(key)) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "%s holds the run of key '%s'. Move it away, or use another key."
+                            .formatted(location, receipt.key()));
+        }
+    }
+
     /** Publishing twice is harmless, but a key never takes a second run. */
     void checkIsOf(Receipt wanted, String location) {
         if (!receipt.runId().equals(wanted.runId())) {

@@ -2,8 +2,6 @@ package reckon.warehouse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -11,22 +9,26 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.commons.codec.digest.DigestUtils;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 
 /** Users' text as one part of a path. Different texts give different names. */
 final class Names {
-    private static final int MAX_TEXT_BYTES = 1_000;
+    private static final int MAX_KEY_BYTES = 1_000;
     private static final int MAX_NAME_CHARACTERS = 200;
     private static final int HASH_CHARACTERS = 32;
     private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
     private Names() {}
 
-    static void checked(String what, String text) {
-        if (text.isEmpty() || text.getBytes(UTF_8).length > MAX_TEXT_BYTES) {
+    static void checkKey(String key) {
+        if (key.isEmpty()
+                || key.getBytes(UTF_8).length > MAX_KEY_BYTES
+                || !UTF_8.newEncoder().canEncode(key)) {
             throw new ReckonException(
-                    ReckonException.Kind.USAGE, "A %s needs 1 to %d bytes".formatted(what, MAX_TEXT_BYTES));
+                    ReckonException.Kind.USAGE,
+                    "A run key needs 1 to %d bytes of Unicode text".formatted(MAX_KEY_BYTES));
         }
     }
 
@@ -43,7 +45,13 @@ final class Names {
         }
         return name.length() <= MAX_NAME_CHARACTERS
                 ? name.toString()
-                : name.substring(0, MAX_NAME_CHARACTERS - HASH_CHARACTERS - 1) + "~" + hash(text);
+                : name.substring(0, MAX_NAME_CHARACTERS - HASH_CHARACTERS - 1) + "~"
+                        + HEX.formatHex(DigestUtils.sha256(text), 0, HASH_CHARACTERS / 2);
+    }
+
+    /** A table's folder lies beside the manifest, also where file names ignore case. */
+    static String ofTable(String table) {
+        return table.equalsIgnoreCase(Manifest.FILE_NAME) ? encode(table).replace(".", "%2E") : encode(table);
     }
 
     /** The random part keeps an attempt apart from its namesake under another leader. */
@@ -57,21 +65,12 @@ final class Names {
         List<String> paths = new ArrayList<>();
         for (OutputFile file : files) {
             int number = countsByTable.merge(file.table(), 1, Integer::sum) - 1;
-            paths.add(String.format(Locale.ROOT, "%s/part-%05d.parquet", encode(file.table()), number));
+            paths.add(String.format(Locale.ROOT, "%s/part-%05d.parquet", ofTable(file.table()), number));
         }
         return paths;
     }
 
     static String unique() {
         return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    }
-
-    private static String hash(String text) {
-        try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-            return HEX.formatHex(hash, 0, HASH_CHARACTERS / 2);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

@@ -18,7 +18,7 @@ record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) impl
             throw ReckonException.of("create " + folder, e);
         }
         String name = Names.newFile(attempt);
-        S3Address object = layout.data(runId).resolve(Names.encode(table) + "/" + name);
+        S3Address object = layout.data(runId).resolve(Names.ofTable(table) + "/" + name);
         return new LocalFile(Disk.PLAIN, folder.resolve(name), (path, rows) -> {
             store.upload(path, object);
             return new OutputFile(table, object.toString(), rows, Files.size(path));

@@ -33,6 +33,11 @@ final class S3Warehouse implements Warehouse {
     }
 
     @Override
+    public void checkPlaceOf(String key) {
+        read(layout.manifest(key), false).ifPresent(manifest -> manifest.checkHasKey(key, locationOf(key)));
+    }
+
+    @Override
     public void publish(Publication publication) {
         Receipt receipt = publication.receipt();
         S3Address address = layout.manifest(receipt.key());

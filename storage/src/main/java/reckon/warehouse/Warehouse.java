@@ -38,11 +38,11 @@ public interface Warehouse {
 
     /** Refuses a key under which nothing could be published. To be called before admission. */
     static void checkKey(String key) {
-        Names.checked("run key", key);
+        Names.checkKey(key);
     }
 
-    /** Refuses a key whose place holds something other than a run, for its run could commit but never be seen. */
-    default void checkPlaceOf(String key) {}
+    /** Refuses a key whose place holds anything but its own run, for a new run could commit but never be seen. */
+    void checkPlaceOf(String key);
 
     /** Makes a committed run visible, whole and durably, unless it already is. */
     void publish(Publication publication);

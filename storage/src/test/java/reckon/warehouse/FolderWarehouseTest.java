@@ -155,6 +155,24 @@ class FolderWarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void runThatWasRenamedKeepsItsNewPlaceFromAnotherKey() throws IOException {
+        warehouse().publish(stageRun("run-1", "monday"));
+        Files.move(folder.resolve("monday"), folder.resolve("tuesday"));
+        assertThatThrownBy(() -> warehouse().checkPlaceOf("tuesday"))
+                .hasMessageContaining("holds the run of key 'monday'");
+    }
+
+    @Test
+    void placeThatCannotBeExaminedIsNotTakenForNoRun() throws IOException {
+        warehouse().publish(stageRun("run-1", "monday"));
+        Files.writeString(folder.resolve("README"), "no run");
+        assertThat(warehouse().receipts()).containsExactly(receipt("run-1", "monday"));
+
+        Files.createSymbolicLink(folder.resolve("tuesday"), folder.resolve("tuesday"));
+        assertThatThrownBy(() -> warehouse().receipts()).hasMessageContainingAll("Cannot list", "tuesday");
+    }
+
+    @Test
     void truncatedStagedFileIsNotPublished() throws IOException {
         Publication run = stageRun("run-1", "night");
         Files.writeString(Path.of(run.files().getLast().location()), "");

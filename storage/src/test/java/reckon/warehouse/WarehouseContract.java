@@ -97,6 +97,23 @@ abstract class WarehouseContract {
     }
 
     @Test
+    void tableMayBeNamedLikeTheManifest() throws IOException {
+        OutputFile file = stage(staging("run-1"), "_run.json", "rows");
+        warehouse().publish(new Publication(receipt("run-1", "night"), List.of(file)));
+        assertThat(visible()).isEqualTo(Map.of("night/_run%2Ejson/part-00000.parquet", "rows"));
+    }
+
+    @Test
+    void placeThatHoldsAnotherKeysRunIsRefusedBeforeAdmission() throws IOException {
+        // Half a surrogate pair becomes a question mark in UTF-8, so these two keys have one place.
+        warehouse().publish(stageRun("run-1", "night?"));
+        warehouse().checkPlaceOf("night?");
+        assertThatThrownBy(() -> warehouse().checkPlaceOf("night\ud800"))
+                .hasMessageContaining("holds the run of key 'night?'");
+        assertThatThrownBy(() -> Warehouse.checkKey("night\ud800")).hasMessageContaining("Unicode");
+    }
+
+    @Test
     void unfinishedFileAndTheWriteCheckLeaveNothing() throws IOException {
         warehouse().checkWritable();
         Staging staging = staging("run-1");
