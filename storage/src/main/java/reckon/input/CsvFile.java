@@ -14,11 +14,9 @@ import java.util.zip.GZIPInputStream;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
 
-/** The text of a CSV file, compressed or not, and the fingerprint of its bytes. */
+/** The text of a CSV file, compressed or not. */
 final class CsvFile {
-    private static final int WHOLE_BYTES = 256 << 10;
-    private static final int PROBES = 4;
-    private static final int PROBE_BYTES = 16 << 10;
+    private static final int GZIP_BUFFER_BYTES = 16 << 10;
     private static final int READ_AHEAD_BYTES = 8 << 20;
 
     private final OpenFile file;
@@ -58,18 +56,6 @@ final class CsvFile {
         return !compression.equals("none");
     }
 
-    /** All of a small file, and both ends and two places between them of a large one. */
-    Fingerprint fingerprint() {
-        Fingerprint fingerprint = new Fingerprint();
-        if (file.size() <= WHOLE_BYTES) {
-            return fingerprint.add(file.read(0, (int) file.size()));
-        }
-        for (int probe = 0; probe < PROBES; probe++) {
-            fingerprint.add(file.read((file.size() - PROBE_BYTES) * probe / (PROBES - 1), PROBE_BYTES));
-        }
-        return fingerprint;
-    }
-
     Head head(long start, int maxBytes) {
         StoredBytes stored = new StoredBytes(new ByteRange(start, file.size()), false);
         try (Text text = new Text(stored)) {
@@ -106,7 +92,7 @@ final class CsvFile {
         private Text(InputStream stored) {
             try {
                 stream = switch (compression) {
-                    case "gzip" -> new GZIPInputStream(stored, PROBE_BYTES);
+                    case "gzip" -> new GZIPInputStream(stored, GZIP_BUFFER_BYTES);
                     case "zstd" -> new ZstdInputStream(stored);
                     default -> stored;
                 };

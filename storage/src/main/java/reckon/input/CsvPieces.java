@@ -30,7 +30,7 @@ final class CsvPieces implements Pieces {
         csv = new CsvFile(file);
         dialect = Objects.requireNonNull(pin.layout().csv());
         if (!file.isVersioned()) {
-            csv.fingerprint().check(pin);
+            Fingerprint.ofCsv(file).check(pin);
         }
     }
 

@@ -77,7 +77,9 @@ final class CsvSurvey {
             int end = endOfLines(text, KEPT_LINES);
             return new Found(
                     entry,
-                    file.isVersioned() ? entry.version() : csv.fingerprint().text(),
+                    file.isVersioned()
+                            ? entry.version()
+                            : Fingerprint.ofCsv(file).text(),
                     csv.isCompressed(),
                     end < 0 ? text : text.substring(0, end),
                     head.share() == 1 ? lines : (long) (Math.max(1, lines) / head.share()),

@@ -28,7 +28,8 @@ final class FolderStore implements Store {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
             for (Glob glob : globs) {
-                if (Files.exists(root.resolve(glob.prefix()))) {
+                // A warehouse that cannot be examined must not pass for one in which nothing was billed yet.
+                if (!Files.notExists(root.resolve(glob.prefix()))) {
                     visit(confined(glob.prefix()), glob.prefix(), glob, found);
                 }
             }

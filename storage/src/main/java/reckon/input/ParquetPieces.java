@@ -26,7 +26,7 @@ final class ParquetPieces implements Pieces {
         this.file = file;
         byte[] bytes = Footer.bytesOf(file);
         if (!file.isVersioned()) {
-            new Fingerprint().add(bytes).check(pin);
+            Fingerprint.ofParquet(file, bytes).check(pin);
         }
         footer = Footer.parse(bytes, Integer.MAX_VALUE);
         footerRange = new ByteRange(file.size() - bytes.length, file.size());

@@ -59,7 +59,7 @@ final class ParquetSurvey {
             byte[] footer = Footer.bytesOf(file);
             String fingerprint = file.isVersioned()
                     ? entry.version()
-                    : new Fingerprint().add(footer).text();
+                    : Fingerprint.ofParquet(file, footer).text();
             return new Found(entry, fingerprint, Footer.parse(footer, 1), footer.length);
         }
     }

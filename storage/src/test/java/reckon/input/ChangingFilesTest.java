@@ -12,11 +12,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.parquet.Footer;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 
 class ChangingFilesTest extends InputFixture {
     @ParameterizedTest
@@ -53,6 +57,39 @@ class ChangingFilesTest extends InputFixture {
             assertFails(DATA, running::next, "a.csv has changed");
         }
         assertFails(DATA, () -> input.scan(source), "a.csv has changed");
+    }
+
+    @Test
+    void aCorrectedValueInASmallParquetFileMakesItAnotherFile() throws Exception {
+        Path file = input.copy("FROM (VALUES (1), (5), (9)) t(rate)", "rates.parquet", "COMPRESSION uncompressed");
+        byte[] footer = footerOf(file);
+        FileTime written = Files.getLastModifiedTime(file);
+        Source before = input.pin("rates.parquet");
+
+        input.copy("FROM (VALUES (1), (6), (9)) t(rate)", "rates.parquet", "COMPRESSION uncompressed");
+        Files.setLastModifiedTime(file, written);
+        assertThat(footerOf(file)).isEqualTo(footer);
+        assertThat(input.pin("rates.parquet").files()).isNotEqualTo(before.files());
+        assertFails(DATA, () -> input.scan(before), "rates.parquet has changed");
+    }
+
+    private byte[] footerOf(Path file) throws IOException {
+        try (OpenFile open = new FolderFile(file, new Store.Entry("", Files.size(file), Long.MAX_VALUE, ""))) {
+            return Footer.bytesOf(open);
+        }
+    }
+
+    @Test
+    void aWarehouseThatCannotBeExaminedIsNotTakenForAnEmptyOne() throws Exception {
+        SourceSpec billed = new SourceSpec(
+                SourceSpec.Format.PARQUET,
+                List.of("monday/lines/*.parquet"),
+                new TreeMap<>(Map.of("columns", "{id: 'BIGINT'}")),
+                true);
+        assertThat(input.pin(billed).files()).isEmpty();
+
+        Files.createSymbolicLink(input.root.resolve("monday"), input.root.resolve("monday"));
+        assertFails(TRANSIENT, () -> input.pin(billed), "Cannot read", "monday");
     }
 
     @Test
