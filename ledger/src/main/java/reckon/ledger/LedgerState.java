@@ -15,7 +15,7 @@ import reckon.plan.Receipt;
  */
 public final class LedgerState {
     /** Each holds its plan, so their number bounds the state. */
-    public static final int MAX_UNDECIDED_RUNS = 256;
+    static final int MAX_UNDECIDED_RUNS = 256;
 
     private final Book book;
     private final RunSteps steps;
@@ -60,14 +60,11 @@ public final class LedgerState {
     }
 
     private Reply admit(Command.Admit admit, int entries) {
-        Optional<Run> earlier = book.run(admit.key()).filter(run -> run.state() != State.FAILED);
+        Optional<Run> earlier = book.unfailedRun(admit.key());
         if (earlier.isPresent()) {
             return earlier.get().digest().equals(admit.digest())
                     ? new Reply.Admitted(earlier.get(), true)
-                    : new Refused(
-                            Reason.KEY_TAKEN,
-                            "Key '%s' already has a run with other SQL, variables or input files. Use a new key."
-                                    .formatted(admit.key()));
+                    : Refused.keyTaken(admit.key());
         }
         Optional<Run> twin = admit.drawsNumbers() && !admit.again() ? twinOf(admit) : Optional.empty();
         if (twin.isPresent()) {

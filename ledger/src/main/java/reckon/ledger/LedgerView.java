@@ -17,6 +17,11 @@ public interface LedgerView {
     /** The latest run of a key. */
     Optional<Run> run(String key);
 
+    /** The run that a repeat of the key attaches to. */
+    default Optional<Run> unfailedRun(String key) {
+        return run(key).filter(run -> run.state() != Run.State.FAILED);
+    }
+
     Optional<Run> runById(String runId);
 
     /** The latest run of every key, oldest first. */

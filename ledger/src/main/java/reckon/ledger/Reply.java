@@ -16,7 +16,14 @@ public sealed interface Reply {
     record Done() implements Reply {}
 
     /** Nothing changed. The message is for the user. */
-    record Refused(Reason reason, String message) implements Reply {}
+    record Refused(Reason reason, String message) implements Reply {
+        public static Refused keyTaken(String key) {
+            return new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' already has a run with other SQL, variables or input files. Use a new key."
+                            .formatted(key));
+        }
+    }
 
     enum Verdict {
         /** Now or earlier, with this very value. */

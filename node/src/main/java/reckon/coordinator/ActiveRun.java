@@ -26,7 +26,7 @@ record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehou
     RunStatus.Figures figures(RunFigures work) {
         return new RunStatus.Figures(
                 (System.currentTimeMillis() - run.admittedAtMillis()) / 1000.0,
-                Admission.inputFiles(plan.stages().sources()),
+                Planning.inputFiles(plan.stages().sources()),
                 work.inputRows(),
                 work.waits(),
                 work.shuffledBytes(),

@@ -1,39 +1,27 @@
 package reckon.coordinator;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
-import reckon.plan.Json;
 import reckon.plan.ReckonException;
-import reckon.plan.Rel;
-import reckon.plan.Source;
-import reckon.plan.StagePlan;
 import reckon.planner.Planned;
-import reckon.warehouse.Warehouse;
 
-/** Turns a request into a run in the ledger. Its methods block. */
+/** Turns a request into a run in the ledger, for one term. Its methods block. */
 final class Admission {
     private static final Duration LONGEST_WAIT_FOR_EARLIER_RUNS = Duration.ofHours(1);
-
-    private record PinnedInput(String path, long bytes, String fingerprint) {}
 
     private final Services services;
     private final Publisher publisher;
     private final SchedulerHost scheduler;
-    /** Held to admit a run that draws numbers. */
+    /** Held to admit a run that draws numbers. It is fair, so that nights are numbered in the order of their arrival. */
     private final Lock numbering = new ReentrantLock(true);
 
     Admission(Services services, Publisher publisher, SchedulerHost scheduler) {
@@ -43,110 +31,105 @@ final class Admission {
     }
 
     Run admit(PipelineRequest request) {
-        Instant submitted = Instant.now();
-        String key = Optional.ofNullable(request.key())
-                .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs a `key`"));
-        Warehouse.checkKey(key);
-        long deadlineMillis = deadlineMillis(request);
+        Submission submission = Submission.of(request, Instant.now());
         publisher.requireInStep();
-        services.warehouse().checkPlaceOf(key);
-        Planned planned = services.planning().with(request, submitted, scheduler, Planning::plan);
-        if (!drawsNumbers(planned.plan())) {
-            return record(key, request, submitted, deadlineMillis, planned);
+        services.warehouse().checkPlaceOf(submission.key());
+        Planned planned = plan(submission);
+        return planned.plan().drawsNumbers()
+                ? attach(submission, planned).orElseGet(() -> admitInTurn(submission, planned))
+                : record(submission, planned);
+    }
+
+    /**
+     * The run that the key already has. An entry would find it too, but would start the key anew if that run had just
+     * failed, and then out of turn.
+     */
+    private Optional<Run> attach(Submission submission, Planned planned) {
+        Optional<Run> run = services.majority()
+                .read(view -> view.unfailedRun(submission.key()))
+                .flatMap(_ -> services.majority().readFresh(view -> view.unfailedRun(submission.key())));
+        if (run.isPresent() && !run.get().digest().equals(submission.digest(planned.plan()))) {
+            throw Majority.asMistake(Reply.Refused.keyTaken(submission.key()));
         }
-        numbering.lock();
+        return run;
+    }
+
+    private Run admitInTurn(Submission submission, Planned planned) {
+        takeTurn(submission);
         try {
             if (planned.plan().sources().stream()
-                    .anyMatch(source -> source.spec().published())) {
-                // It may leave out what was already billed, so it must see every run that numbers before it.
-                awaitEarlierRuns(key, deadlineMillis);
-                planned = services.planning().with(request, submitted, scheduler, Planning::plan);
+                    .noneMatch(source -> source.spec().published())) {
+                return record(submission, planned);
             }
-            return record(key, request, submitted, deadlineMillis, planned);
+            // It may leave out what was already billed, so it must see every run that numbers before it.
+            awaitEarlierRuns(submission);
+            return attach(submission, planned).orElseGet(() -> recordPinnedAnew(submission));
         } finally {
             numbering.unlock();
         }
     }
 
-    /** The files of the run's input, each counted once. Tables of earlier runs are not among them. */
-    static int inputFiles(List<Source> sources) {
-        return (int) pinned(sources).map(PinnedInput::path).distinct().count();
+    private void takeTurn(Submission submission) {
+        try {
+            if (!numbering.tryLock(patienceOf(submission).toMillis(), TimeUnit.MILLISECONDS)) {
+                throw tooLate();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw services.majority().notLeader();
+        }
     }
 
-    private Run record(String key, PipelineRequest request, Instant submitted, long deadlineMillis, Planned planned) {
-        StagePlan plan = planned.plan();
-        byte[] admitted = AdmittedPlan.of(request, planned).encode();
-        Command admit = new Command.Admit(
-                key,
-                digest(request, plan),
-                drawsNumbers(plan),
-                request.again(),
-                submitted.toEpochMilli(),
-                deadlineMillis,
-                admitted);
+    private void awaitEarlierRuns(Submission submission) {
+        services.majority().apply(new Command.NoOp());
+        var _ = services.changes()
+                .await(
+                        patienceOf(submission),
+                        () -> publisher.isClosed()
+                                || services.majority()
+                                        .read(view -> isSettled(view)
+                                                || view.unfailedRun(submission.key())
+                                                        .isPresent()));
+        requireSameTerm();
+    }
+
+    private Run recordPinnedAnew(Submission submission) {
+        if (!services.majority().read(Admission::isSettled)) {
+            throw tooLate();
+        }
+        return record(submission, plan(submission));
+    }
+
+    private Planned plan(Submission submission) {
+        return services.planning().with(submission.request(), submission.time(), scheduler, Planning::plan);
+    }
+
+    private Run record(Submission submission, Planned planned) {
+        Command admit = submission.command(planned);
+        requireSameTerm();
         return ((Reply.Admitted) services.majority().require(admit)).run();
     }
 
-    private void awaitEarlierRuns(String key, long deadlineMillis) {
-        Duration limit = deadlineMillis == 0
-                ? LONGEST_WAIT_FOR_EARLIER_RUNS
-                : Duration.ofMillis(deadlineMillis - System.currentTimeMillis());
-        services.majority().apply(new Command.NoOp());
-        var _ = services.changes()
-                .await(limit, () -> publisher.isClosed() || services.majority().read(view -> mayPin(view, key)));
+    /** This coordinator may lead again by now, after others have published runs that the plan has not seen. */
+    private void requireSameTerm() {
         if (publisher.isClosed()) {
             throw services.majority().notLeader();
-        } else if (!services.majority().read(view -> mayPin(view, key))) {
-            throw new ReckonException(
-                    ReckonException.Kind.DATA,
-                    "the run reads earlier runs, and one of those was not published in time");
         }
     }
 
-    private static boolean mayPin(LedgerView view, String key) {
-        boolean attaches =
-                view.run(key).filter(run -> run.state() != Run.State.FAILED).isPresent();
-        return attaches
-                || (view.unpublished().isEmpty() && view.undecided().stream().noneMatch(Run::drawsNumbers));
+    private static boolean isSettled(LedgerView view) {
+        return view.unpublished().isEmpty() && view.undecided().stream().noneMatch(Run::drawsNumbers);
     }
 
-    private static boolean drawsNumbers(StagePlan plan) {
-        return plan.stages().stream()
-                .flatMap(stage -> stage.steps().stream())
-                .flatMap(step -> step.body().operators())
-                .anyMatch(Rel.Numbering.class::isInstance);
+    private static Duration patienceOf(Submission submission) {
+        return submission.deadlineMillis() == 0
+                ? LONGEST_WAIT_FOR_EARLIER_RUNS
+                : Duration.ofMillis(submission.deadlineMillis() - System.currentTimeMillis());
     }
 
-    /** What makes two submissions the same night. Ledgers and warehouses store it, so its recipe never changes. */
-    private static String digest(PipelineRequest request, StagePlan plan) {
-        List<String> files = pinned(plan.sources())
-                .map(file -> file.path() + " " + file.bytes() + " " + file.fingerprint())
-                .distinct()
-                .sorted()
-                .toList();
-        byte[] identity = Json.TEXT.writeValueAsBytes(List.of(request.sql(), request.variables(), files));
-        try {
-            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(identity));
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static Stream<PinnedInput> pinned(List<Source> sources) {
-        return sources.stream()
-                .filter(source -> !source.spec().published())
-                .flatMap(source -> source.files().stream())
-                .map(file -> new PinnedInput(file.path(), file.bytes(), file.fingerprint()));
-    }
-
-    private static long deadlineMillis(PipelineRequest request) {
-        try {
-            return request.deadline() == null
-                    ? 0
-                    : Math.max(1, Instant.parse(request.deadline()).toEpochMilli());
-        } catch (DateTimeParseException e) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE, "the deadline is not an instant like 2027-01-05T06:00:00Z", e);
-        }
+    private static ReckonException tooLate() {
+        return new ReckonException(
+                ReckonException.Kind.DATA,
+                "the run has to wait for earlier runs, and one of those was not published in time");
     }
 }

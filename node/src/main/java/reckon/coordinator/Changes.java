@@ -15,7 +15,7 @@ final class Changes {
 
     /** Whether the condition came true in time. It is tested without the lock, since it takes others. */
     boolean await(Duration limit, BooleanSupplier condition) {
-        long endNanos = System.nanoTime() + limit.toNanos();
+        long endNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(limit);
         for (long seen = count(); !condition.getAsBoolean(); seen = count()) {
             if (!awaitChange(seen, endNanos)) {
                 return false;

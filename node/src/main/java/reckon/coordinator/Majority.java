@@ -57,9 +57,13 @@ final class Majority {
     Reply require(Command command) {
         Reply reply = apply(command);
         if (reply instanceof Reply.Refused refused) {
-            throw new ReckonException(ReckonException.Kind.USAGE, refused.message());
+            throw asMistake(refused);
         }
         return reply;
+    }
+
+    static ReckonException asMistake(Reply.Refused refused) {
+        return new ReckonException(ReckonException.Kind.USAGE, refused.message());
     }
 
     NotLeaderException notLeader() {

@@ -1,12 +1,15 @@
 package reckon.coordinator;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
+import reckon.plan.Source;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
 import reckon.planner.Planner;
@@ -33,7 +36,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     request.sql(),
                     new BindSettings(request.variables(), now, request.timeZone()),
                     catalog::pin);
-            int files = Admission.inputFiles(pipeline.sources());
+            int files = inputFiles(pipeline.sources());
             if (request.expectFiles() != null && request.expectFiles() != files) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,
@@ -44,6 +47,16 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 return work.apply(new Planning(pipeline, statistics, options));
             }
         }
+    }
+
+    /** The files of the run's input, each counted once. */
+    static int inputFiles(List<Source> sources) {
+        return (int) inputOf(sources).map(Source.PinnedFile::path).distinct().count();
+    }
+
+    /** Tables of earlier runs are no part of the input. */
+    static Stream<Source.PinnedFile> inputOf(List<Source> sources) {
+        return sources.stream().filter(source -> !source.spec().published()).flatMap(source -> source.files().stream());
     }
 
     public Planned plan() {

@@ -21,4 +21,11 @@ public record StagePlan(
     public record Agreement(String name, int stage, boolean choice) {}
 
     public record Table(String name, List<Column> columns) {}
+
+    public boolean drawsNumbers() {
+        return stages.stream()
+                .flatMap(stage -> stage.steps().stream())
+                .flatMap(step -> step.body().operators())
+                .anyMatch(Rel.Numbering.class::isInstance);
+    }
 }

@@ -1,0 +1,61 @@
+package reckon.coordinator;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import reckon.api.PipelineRequest;
+import reckon.ledger.Command;
+import reckon.plan.Json;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.planner.Planned;
+import reckon.warehouse.Warehouse;
+
+/**
+ * A request to run a pipeline, with its key and deadline checked.
+ *
+ * @param deadlineMillis since the epoch, or 0 for none
+ */
+record Submission(String key, PipelineRequest request, Instant time, long deadlineMillis) {
+    static Submission of(PipelineRequest request, Instant now) {
+        String key = request.key();
+        if (key == null) {
+            throw new ReckonException(USAGE, "the request needs a `key`");
+        }
+        Warehouse.checkKey(key);
+        return new Submission(key, request, now, millisOf(request.deadline()));
+    }
+
+    Command.Admit command(Planned planned) {
+        return new Command.Admit(
+                key,
+                digest(planned.plan()),
+                planned.plan().drawsNumbers(),
+                request.again(),
+                time.toEpochMilli(),
+                deadlineMillis,
+                AdmittedPlan.of(request, planned).encode());
+    }
+
+    /** What makes two submissions the same night. Ledgers and warehouses store it, so its recipe never changes. */
+    String digest(StagePlan plan) {
+        List<String> files = Planning.inputOf(plan.sources())
+                .map(file -> file.path() + " " + file.bytes() + " " + file.fingerprint())
+                .distinct()
+                .sorted()
+                .toList();
+        return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(List.of(request.sql(), request.variables(), files)));
+    }
+
+    private static long millisOf(@Nullable String deadline) {
+        try {
+            return deadline == null ? 0 : Math.max(1, Instant.parse(deadline).toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException e) {
+            throw new ReckonException(USAGE, "the deadline is not an instant like 2027-01-05T06:00:00Z", e);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package reckon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.api.ApiJson;
+import reckon.net.Address;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.worker.WorkerNode;
+import tools.jackson.databind.JsonNode;
+
+/** One coordinator and one worker in this process, asked over HTTP. */
+class AdmissionTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final String ENDLESS = numbering("range(1000000000000000) t(id) WHERE hash(id) = 1");
+    private static final String UNBILLED = numbering("""
+            range(3) t(id) WHERE id NOT IN (
+                SELECT id FROM read_parquet('published/*/lines/*.parquet', columns = {id: 'BIGINT'}))""");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void runThatWaitsForEarlierRunsHoldsUpNeitherARepeatedKeyNorADeadline() throws Exception {
+        Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
+        var config = new CoordinatorConfig(
+                "alone", folder.resolve("coordinator"), new TreeMap<>(Map.of("alone", freeAddress())), credentials);
+        CoordinatorNode.initialize(config);
+        try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
+                var _ = worker(config);
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            JsonNode first = api.answer("runs", run("first", ENDLESS, null));
+            assertThat(first.path("state").asString("")).as("%s", first).isEqualTo("running");
+            Map<String, String> second = run("second", UNBILLED, null);
+            assertThat(api.send("runs?wait=3", second).statusCode()).isEqualTo(202);
+
+            assertThat(api.answer("runs", run("first", ENDLESS, null)).path("run_id"))
+                    .isEqualTo(first.path("run_id"));
+            assertThat(api.error(run("first", UNBILLED, null))).contains("already has a run with other SQL");
+            assertThat(api.error(run("third", UNBILLED, Instant.now().plusSeconds(1))))
+                    .contains("not published in time");
+
+            api.answer("runs/first/cancel", Map.of());
+            api.answer("runs", second);
+            assertThat(api.answer("runs/second?wait=20", null).path("series"))
+                    .hasToString("{\"INV\":{\"first\":1,\"last\":3,\"new\":true}}");
+        }
+    }
+
+    private static String numbering(String rows) {
+        return "CREATE TABLE lines AS SELECT id, next_number('INV', row_number() OVER (ORDER BY id)) AS n FROM " + rows;
+    }
+
+    private Map<String, String> run(String key, String sql, Instant deadline) {
+        Map<String, String> request = new TreeMap<>(Map.of("key", key, "sql", sql, "input", folder.toString()));
+        if (deadline != null) {
+            request.put("deadline", deadline.toString());
+        }
+        return request;
+    }
+
+    private WorkerNode worker(CoordinatorConfig coordinator) throws IOException {
+        var settings = new WorkerNode.Settings(
+                "worker",
+                "machine",
+                new Address("127.0.0.1", 0),
+                List.of(Ports.forWorkers(coordinator.address()).toString()),
+                folder.resolve("worker"),
+                1,
+                600 << 20);
+        return new WorkerNode(settings, coordinator.credentials(), List.of(), (_, _, _) -> {});
+    }
+
+    private static Address freeAddress() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        for (int attempt = 0; attempt < 100; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 12_000);
+            try (var _ = new ServerSocket(port, 1, loopback);
+                    var _ = new ServerSocket(port + 1, 1, loopback);
+                    var _ = new ServerSocket(port + 2, 1, loopback)) {
+                return new Address("127.0.0.1", port);
+            } catch (IOException taken) {
+                // Try others.
+            }
+        }
+        throw new IOException("found no free ports");
+    }
+
+    private record Api(HttpClient http, CoordinatorConfig config) {
+        String error(Map<String, String> run) throws Exception {
+            return answer("runs", run).path("error").asString("");
+        }
+
+        /** Asks again while the coordinator does not lead yet. */
+        JsonNode answer(String path, Map<String, String> body) throws Exception {
+            long giveUp = System.nanoTime() + PATIENCE.toNanos();
+            HttpResponse<String> response = send(path, body);
+            while (response.statusCode() == 503 && System.nanoTime() - giveUp < 0) {
+                Thread.sleep(50);
+                response = send(path, body);
+            }
+            return ApiJson.MAPPER.readTree(response.body());
+        }
+
+        /** A POST when there is a body, else a GET. */
+        HttpResponse<String> send(String path, Map<String, String> body) throws Exception {
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            URI.create("http://" + config.address() + "/v1/" + path))
+                    .header("Authorization", "Bearer " + config.credentials().token())
+                    .timeout(PATIENCE);
+            if (body != null) {
+                request.POST(HttpRequest.BodyPublishers.ofString(ApiJson.MAPPER.writeValueAsString(body)));
+            }
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
