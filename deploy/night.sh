@@ -17,6 +17,8 @@ Steps:
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night and prints its figures (on one host only)
   report KEY            prints a run's figures again
+  expect                works out the right result with stock DuckDB, in shards; once a night
+  check KEY             holds a published run against that; the first worker prints the verdict
   reckon ARGUMENT...    calls reckon with this cluster's credentials and store
   stop                  ends this host's nodes
 
@@ -59,6 +61,9 @@ mapfile -t stores < <(with_role store)
 is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
 
 events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
+share=$(with_role worker | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }')
+warehouse=s3://$bucket/warehouse
+audit=s3://$bucket/audit/$events${NIGHT_HARD:+-hard}
 cluster=$(joined "${coordinators[@]/%/:$api_port}")
 members=$(for name in "${coordinators[@]}"; do echo "$name=$name:$api_port"; done | paste -sd,)
 gateways=("${stores[@]/#/http://}")
@@ -80,12 +85,17 @@ launch() {
 }
 
 generate() {
-  local share
-  for share in "${!workers[@]}"; do
-    [[ ${workers[share]} == "$host" ]] || continue
-    "$reckon" generate "$input" --events "$events" --share "$share/${#workers[@]}" --copies "${NIGHT_COPIES:-3}"
-    sync
-  done
+  "$reckon" generate "$input" --events "$events" --share "$share" --copies "${NIGHT_COPIES:-3}"
+  sync
+}
+
+expect() {
+  "$reckon" audit expect --input "$input" --events "$events" --share "$share" --store "$audit" --dir "$dir/audit" \
+    ${NIGHT_HARD:+--hard} "$@"
+}
+
+check() {
+  "$reckon" audit check --share "$share" --store "$audit" --dir "$dir/audit" --warehouse "$warehouse" --key "$@"
 }
 
 start() {
@@ -99,7 +109,7 @@ start() {
   fi
   if is coordinator; then
     launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
-      --warehouse "s3://$bucket/warehouse"
+      --warehouse "$warehouse"
   fi
   if is worker; then
     for ((number = 0; number < ${NIGHT_WORKERS:-1}; number++)); do
@@ -195,7 +205,8 @@ report() {
 }
 
 case $step in
-  generate | start | stop | ready | run | report) "$step" "$@" ;;
+  generate | expect | check) if is worker; then "$step" "$@"; fi ;;
+  start | stop | ready | run | report) "$step" "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;
   reckon) exec "$reckon" "$@" ;;
