@@ -88,8 +88,8 @@ final class Slot {
     /** For a user's own query, which relies on the whole optimiser and reads no file. */
     synchronized Database openOpaqueDatabase() {
         String timeZone = Objects.requireNonNull(attempt).run().timeZone();
-        opaqueDatabase = Database.open(
-                new Databases.Settings(1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), ""));
+        opaqueDatabase = Database.open(new Databases.Settings(
+                1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.UNEVEN_AVERAGES));
         return opaqueDatabase;
     }
 

@@ -18,7 +18,7 @@ public final class Databases {
      * This optimiser turns some averages into a division of doubles, depending on what else the query computes. That
      * changes the last bit of a quarter of decimal averages, so it is off wherever results are made.
      */
-    static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
+    public static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
 
     /**
      * For SQL from {@link SqlWriter}. Join order and build side are the planner's, and the other rewrites here may scan
@@ -27,6 +27,15 @@ public final class Databases {
     public static final String PLANNED_SQL_DISABLES =
             "join_order,build_side_probe_side,window_self_join,late_materialization,top_n_window_elimination,"
                     + "common_subplan," + UNEVEN_AVERAGES;
+
+    /**
+     * Where DuckDB 2.0 changed what a query means and kept a switch, this gives the meaning of 1.5, which pipelines were
+     * written for. Without the last, {@code 'abc' ~ 'b'} would silently become true.
+     */
+    private static final List<String> AS_RELEASED = List.of(
+            "SET GLOBAL error_on_division_by_zero = false",
+            "SET GLOBAL lambda_syntax = 'ENABLE_SINGLE_ARROW'",
+            "SET GLOBAL regex_match_operator_semantics = 'full'");
 
     /**
      * @param memoryBytes 0 leaves the limit to DuckDB
@@ -63,7 +72,7 @@ public final class Databases {
 
         /** What must run next, in order. After them a connection can change only its time zone and result buffer. */
         public List<String> confinement() {
-            List<String> statements = new ArrayList<>();
+            List<String> statements = new ArrayList<>(AS_RELEASED);
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
             // The default follows the machine's locale, so workers could disagree.
             statements.add("SET GLOBAL Calendar = 'gregorian'");
