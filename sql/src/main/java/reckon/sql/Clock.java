@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
@@ -34,6 +35,21 @@ record Clock(Instant admitted) {
         String function = Nodes.function(call);
         return FUNCTIONS.containsKey(function)
                 || (function.equals("age") && call.path("children").size() == 1);
+    }
+
+    static boolean isMentioned(Fragment query) {
+        return query.tokens().stream()
+                .map(Token::name)
+                .anyMatch(name -> FUNCTIONS.containsKey(name) || name.equals("ago"));
+    }
+
+    /** These hide DuckDB's functions, since it would bind {@code current_date - 1} to a constant from its own clock. */
+    List<String> macros() {
+        return new TreeMap<>(FUNCTIONS)
+                .entrySet().stream()
+                        .map(function -> "CREATE TEMP MACRO " + Sql.identifier(function.getKey()) + "() AS "
+                                + SqlWriter.expression(as(function.getValue()), 0))
+                        .toList();
     }
 
     /** The value of a function without arguments, if it reads the clock. */

@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -137,6 +138,9 @@ record FileReads(Session session) {
     /** Refuses an argument that is no constant. */
     private String typeOf(Fragment argument) {
         try {
+            if (!new Clock(Instant.EPOCH).edits(argument).isEmpty()) {
+                throw new Refusal("it reads the clock; pass the value with --set");
+            }
             Restrictions.checkArgument(session.plan("SELECT (" + argument.text() + ")", argument.line()));
             return String.valueOf(session.evaluate("typeof(" + argument.text() + ")"));
         } catch (Refusal e) {

@@ -40,6 +40,9 @@ final class StatementBinder {
         this.names = new Names(definitions, steps);
         session.setVariables(settings.variables());
         session.execute(ExprReader.NEXT_NUMBER);
+        if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
+            context.clock().macros().forEach(session::execute);
+        }
     }
 
     Pipeline pipeline() {

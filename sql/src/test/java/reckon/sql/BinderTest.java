@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -81,23 +82,26 @@ class BinderTest {
 
     @Test
     void theClockStandsAtAdmissionInTheRunsZone() {
-        BindSettings tokyo = new BindSettings(Map.of(), Workbench.SETTINGS.admitted(), "Asia/Tokyo");
+        BindSettings tokyo = new BindSettings(Map.of(), Instant.parse("2021-01-04T23:30:00Z"), "Asia/Tokyo");
         Pipeline pipeline = Binder.bind(
                 "test.sql",
                 "CREATE TABLE t AS SELECT now(), current_date - 1, localtimestamp, localtime, current_time,"
-                        + " age(TIMESTAMP '2027-01-03')",
+                        + " age(TIMESTAMP '2021-01-03'), now() - INTERVAL 1 HOUR, year(today()), ago(INTERVAL 2 HOUR)",
                 tokyo,
                 bench::resolve);
         assertThat(assigned(pipeline))
                 .filteredOn(Expr.Literal.class::isInstance)
                 .map(value -> ((Expr.Literal) value).text())
                 .containsExactly(
-                        "2027-01-05 08:30:00+09",
-                        "2027-01-04",
-                        "2027-01-05 08:30:00",
+                        "2021-01-05 08:30:00+09",
+                        "2021-01-04",
+                        "2021-01-05 08:30:00",
                         "08:30:00",
                         "08:30:00+09",
-                        "2 days");
+                        "2 days",
+                        "2021-01-05 07:30:00+09",
+                        "2021",
+                        "2021-01-05 06:30:00+09");
     }
 
     @Test
