@@ -86,8 +86,11 @@ final class CheckGaps {
         Rel shown = arrivals.isEmpty()
                 ? new Rel.Values(List.of(arrived), List.of())
                 : new Rel.Union(arrivals, List.of(arrived));
-        Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), arrived, false);
-        Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, shown, List.of(tags), Expr.Literal.TRUE, null);
+        Column one = context.columns.copy(arrived);
+        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), arrived.ref(), NumberTrail.BETWEEN_TAGS);
+        Rel each = new Rel.Unnest(shown, List.of(new Assignment(one, parts)));
+        Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), one, false);
+        Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, each, List.of(tags), Expr.Literal.TRUE, null);
         Column count = context.columns.create("lost", Type.BIGINT);
         Expr message = Expr.call(
                 "concat",

@@ -1,10 +1,13 @@
 package reckon.planner.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
@@ -19,7 +22,7 @@ final class NumberTrail {
     /**
      * One way by which numbers arrive.
      *
-     * @param tag names the number that the row carries, or is NULL
+     * @param tag names the numbers that the row carries, with {@link #BETWEEN_TAGS} between them, or is NULL
      * @param showing the columns that were computed from the number
      * @param complete whether no numbered row can have been lost on the way
      */
@@ -31,6 +34,10 @@ final class NumberTrail {
 
     /** An operator with one more column for each path. */
     record Tagged(Rel rel, List<Path> paths) {}
+
+    static final Expr BETWEEN_TAGS = new Expr.Literal(Type.VARCHAR, ",");
+    /** These show every value that they are given. */
+    private static final Set<String> COLLECTING = Set.of("list", "array_agg", "string_agg", "listagg", "group_concat");
 
     private final int numberingId;
     private final ColumnFactory columns;
@@ -54,7 +61,7 @@ final class NumberTrail {
                     Type.VARCHAR,
                     numbering.ordinal().ref(),
                     new Expr.Literal(Type.VARCHAR, " "),
-                    numbering.series().ref());
+                    Expr.call("hex", Type.VARCHAR, numbering.series().ref()));
             Column tag = columns.create("number_tag", Type.VARCHAR);
             Rel tagged = onNumbering.apply(Rels.extend(numbering, List.of(new Assignment(tag, name))));
             return new Tagged(tagged, List.of(new Path(tag, List.of(numbering.result()), true)));
@@ -123,7 +130,7 @@ final class NumberTrail {
         return new Tagged(join, paths);
     }
 
-    /** A group shows one number: as a key, or through a call such as max. Others that it holds count as lost. */
+    /** A list shows all of a group's numbers. A key, or a call such as max, shows one, and the others count as lost. */
     private Tagged aggregate(Rel.Aggregate aggregate, List<Path> arriving) {
         List<Assignment> flows =
                 new ArrayList<>(aggregate.keys().stream().map(Assignment::keep).toList());
@@ -132,10 +139,24 @@ final class NumberTrail {
         }
         List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
         List<Path> paths = new ArrayList<>();
-        for (Path path : through(flows, arriving)) {
-            calls.add(
-                    AggregateCall.of(columns.copy(path.tag()), "min", path.tag().ref()));
-            paths.add(new Path(calls.getLast().result(), path.showing(), false));
+        for (Path path : arriving) {
+            Column tag = columns.copy(path.tag());
+            Optional<AggregateCall> list = aggregate.calls().stream()
+                    .filter(call -> COLLECTING.contains(call.function())
+                            && !Collections.disjoint(call.arguments().getFirst().reads(), path.showing()))
+                    .findFirst();
+            if (list.isPresent()) {
+                Expr filter = list.get().filter();
+                List<Expr> arguments = List.of(path.tag().ref(), BETWEEN_TAGS);
+                calls.add(new AggregateCall(tag, "string_agg", arguments, false, filter, List.of()));
+                paths.add(new Path(
+                        tag, List.of(list.get().result()), path.complete() && filter.equals(Expr.Literal.TRUE)));
+                tag = columns.copy(tag);
+            }
+            for (Path shown : through(flows, List.of(path))) {
+                calls.add(AggregateCall.of(tag, "min", path.tag().ref()));
+                paths.add(new Path(tag, shown.showing(), false));
+            }
         }
         return new Tagged(new Rel.Aggregate(aggregate.input(), aggregate.keys(), calls), paths);
     }
