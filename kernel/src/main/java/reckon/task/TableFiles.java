@@ -28,6 +28,14 @@ public final class TableFiles {
 
     /** The file that stands for a table without rows: it has only the schema. */
     public static void writeEmpty(StagePlan.Table table, Path file) {
+        if (ParquetWriter.supports(table.columns())) {
+            try {
+                writeFlat(table, () -> null, file, 0);
+                return;
+            } catch (IOException e) {
+                throw ReckonException.of("write " + file, e);
+            }
+        }
         Path folder = file.toAbsolutePath().resolveSibling("");
         try (Database database = Database.open(Databases.Settings.reading(List.of(folder)))) {
             copy(database, table, () -> null, file);
@@ -38,17 +46,17 @@ public final class TableFiles {
     static long write(Task task, StagePlan.Table table, BatchStream rows, Path file) {
         try {
             return ParquetWriter.supports(table.columns())
-                    ? writeFlat(task, table, rows, file)
+                    ? writeFlat(table, rows, file, task.budget().limitBytes() / 8)
                     : copyThroughScratch(task.slot(), table, rows, file);
         } catch (IOException e) {
             throw ReckonException.of("write " + file, e);
         }
     }
 
-    private static long writeFlat(Task task, StagePlan.Table table, BatchStream rows, Path file) throws IOException {
+    private static long writeFlat(StagePlan.Table table, BatchStream rows, Path file, long bufferBytes)
+            throws IOException {
         try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-            ParquetWriter writer =
-                    new ParquetWriter(table.columns(), out, task.budget().limitBytes() / 8);
+            ParquetWriter writer = new ParquetWriter(table.columns(), out, bufferBytes);
             for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
                 writer.add(batch);
             }
