@@ -63,8 +63,8 @@ final class PlanReader {
                         .read(Objects.requireNonNull(
                                 commonTables.get(node.path("cte_index").asLong())));
             case "RECURSIVE_CTE" -> throw new Untranslatable("a recursive CTE");
-            case "ASOF_JOIN" -> throw new Untranslatable("an ASOF join");
-
+            case "ASOF_JOIN" ->
+                new AsOfJoin(context, node).read(node, input(node), read(Nodes.child(node, 1)), statement);
             default -> throw new Untranslatable(type.replace('_', ' '));
         };
     }

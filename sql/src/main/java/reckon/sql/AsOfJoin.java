@@ -1,0 +1,137 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.plan.Type;
+import reckon.plan.WindowCall;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Turns an ASOF join into operators that can be spread, also when one key has most rows or there is no key.
+ *
+ * <pre>
+ * left ASOF JOIN right ON k = rk AND t >= rt
+ *   =>  Window(left UNION ALL right, by k, order t, nearest := max(rt)) JOIN Dedup(right, rk, rt) ON k = rk AND nearest = rt
+ * </pre>
+ */
+final class AsOfJoin {
+    private static final Set<Comparison> EQUALITIES = Set.of(Comparison.EQUAL, Comparison.NOT_DISTINCT);
+
+    private final Context context;
+    /** The equalities, and last the inequality. */
+    private final List<JsonNode> conditions = new ArrayList<>();
+
+    private final Comparison inequality;
+
+    AsOfJoin(Context context, JsonNode node) {
+        this.context = context;
+        List<JsonNode> others = new ArrayList<>();
+        for (JsonNode condition : node.path("conditions")) {
+            if (!condition.path("right").isObject()) {
+                throw new Untranslatable("an ASOF join with a further condition");
+            }
+            (EQUALITIES.contains(comparison(condition)) ? conditions : others).add(condition);
+        }
+        if (others.size() != 1 || node.path("predicate").isObject()) {
+            throw new Untranslatable("an ASOF join with a further condition");
+        }
+        conditions.addAll(others);
+        inequality = comparison(others.getFirst());
+    }
+
+    Relation read(JsonNode node, Relation left, Relation right, String statement) {
+        Rel.JoinKind kind = switch (Nodes.text(node, "join_type")) {
+            case "INNER" -> Rel.JoinKind.INNER;
+            case "LEFT" -> Rel.JoinKind.LEFT;
+            default -> throw new Untranslatable("an ASOF join that is neither inner nor left");
+        };
+        Steps.Shared shared = context.steps().share(statement + ".asof rows", right.unordered());
+        Relation candidates = context.steps().read(shared);
+        Side found = side(candidates, "right");
+        Side near = side(left, "left");
+        List<Column> kept = near.rel().columns();
+        List<Column> copies = kept.stream().map(context.columns()::copy).toList();
+        Side probes = withNearest(near, copies, side(context.steps().read(shared), "right"));
+        List<Rel.JoinKey> keys = IntStream.range(0, conditions.size())
+                .mapToObj(i -> new Rel.JoinKey(
+                        probes.operands().get(i),
+                        found.operands().get(i),
+                        comparison(conditions.get(i)) == Comparison.NOT_DISTINCT))
+                .toList();
+        Rel onePerTime =
+                new Rel.Dedup(found.rel(), found.operands().stream().distinct().toList(), List.of(), List.of());
+        return new Relation(
+                new Rel.Join(kind, probes.rel(), onePerTime, keys, Expr.Literal.TRUE, null),
+                Relation.concat(
+                        left.select(node.path("left_projection_map")).slots().stream()
+                                .map(slot -> kept.contains(slot) ? copies.get(kept.indexOf(slot)) : slot)
+                                .toList(),
+                        candidates.select(node.path("right_projection_map")).slots()),
+                List.of());
+    }
+
+    /** @param operands one for each condition */
+    private record Side(Rel rel, List<Column> operands) {}
+
+    private Side side(Relation rows, String which) {
+        Scope scope = new Scope(context, rows);
+        List<Column> operands = conditions.stream()
+                .map(condition -> scope.column(condition.path(which)))
+                .toList();
+        return new Side(scope.rel(), operands);
+    }
+
+    /** The left rows with their columns as {@code copies}. Their last operand is the time of their match. */
+    private Side withNearest(Side left, List<Column> copies, Side right) {
+        Type type = right.operands().getLast().type();
+        Column isLeft = context.columns().create("is_left", Type.BOOLEAN);
+        Column rightTime = context.columns().create("right_time", type);
+        List<Column> kept = left.rel().columns();
+        List<Column> operands =
+                left.operands().stream().map(context.columns()::copy).toList();
+        List<Expr> probe = new ArrayList<>(List.of(Expr.Literal.TRUE, new Expr.Literal(type, null)));
+        List<Expr> candidate = new ArrayList<>(
+                List.of(Expr.Literal.FALSE, right.operands().getLast().ref()));
+        left.operands().forEach(column -> probe.add(column.ref()));
+        right.operands().forEach(column -> candidate.add(column.ref()));
+        kept.forEach(column -> probe.add(column.ref()));
+        kept.forEach(column -> candidate.add(new Expr.Literal(column.type(), null)));
+        List<Column> columns = Relation.concat(Relation.concat(List.of(isLeft, rightTime), operands), copies);
+        Rel both = new Rel.Union(List.of(branch(left, columns, probe), branch(right, columns, candidate)), columns);
+
+        boolean looksBack = inequality == Comparison.GREATER || inequality == Comparison.GREATER_OR_EQUAL;
+        boolean strict = inequality == Comparison.GREATER || inequality == Comparison.LESS;
+        // A left row without a time comes first, so it finds nothing.
+        List<SortKey> order =
+                List.of(new SortKey(operands.getLast(), !looksBack, true), new SortKey(isLeft, strict, false));
+        Column nearest = context.columns().create("nearest", type);
+        List<Column> keys = operands.subList(0, operands.size() - 1);
+        Rel window = new Rel.Window(
+                both,
+                keys,
+                order,
+                List.of(),
+                List.of(WindowCall.of(nearest, looksBack ? "max" : "min", rightTime.ref())));
+        return new Side(new Rel.Filter(window, isLeft.ref()), Relation.concat(keys, List.of(nearest)));
+    }
+
+    private Rel branch(Side side, List<Column> columns, List<Expr> values) {
+        return new Rel.Project(
+                side.rel(),
+                IntStream.range(0, columns.size())
+                        .mapToObj(i -> new Assignment(context.columns().copy(columns.get(i)), values.get(i)))
+                        .toList());
+    }
+
+    private static Comparison comparison(JsonNode condition) {
+        return ExprReader.comparison(Nodes.text(condition, "comparison"));
+    }
+}
