@@ -20,11 +20,5 @@
       <version>${duckdb.version}</version>
       <classifier>nolib</classifier>
     </dependency>
-    <dependency>
-      <groupId>io.trino.tpch</groupId>
-      <artifactId>tpch</artifactId>
-      <version>1.4</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

@@ -20,7 +20,7 @@ record ExprWriter(int taskIndex) {
             case Expr.Ref e ->
                 e.type().sql().contains("JSON") ? cast(Sql.name(e.column()), e.type()) : Sql.name(e.column());
             case Expr.Literal e -> cast(e.text() == null ? "NULL" : Sql.literal(e.text()), e.of());
-            case Expr.Call e -> cast(function(e.function()) + "(" + list(e.arguments()) + ")", e.result());
+            case Expr.Call e -> cast(call(e), e.result());
             case Expr.Cast e -> (e.tryCast() ? "TRY_" : "") + cast(write(e.input()), e.to());
             case Expr.Compare e -> "(" + write(e.left()) + " " + e.comparison().sql() + " " + write(e.right()) + ")";
             case Expr.And e -> e.terms().stream().map(this::write).collect(joining(" AND ", "(", ")"));
@@ -60,6 +60,15 @@ record ExprWriter(int taskIndex) {
 
     private static String function(String name) {
         return KEYWORD_CALLS.contains(name) ? name : Sql.identifier(name);
+    }
+
+    private String call(Expr.Call call) {
+        String sql = function(call.function()) + "(" + list(call.arguments()) + ")";
+        if (!call.function().equals("try") || call.reads().isEmpty()) {
+            return sql;
+        }
+        // DuckDB computes a repeated cast once and outside of TRY, where it raises. It takes nothing out of a branch.
+        return "CASE WHEN " + Sql.name(call.reads().getFirst()) + " IS NULL THEN " + sql + " ELSE " + sql + " END";
     }
 
     private String choice(Expr.Case choice) {

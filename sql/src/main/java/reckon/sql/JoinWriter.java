@@ -2,6 +2,7 @@ package reckon.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -27,7 +28,8 @@ record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressio
                 + (join.left().columns().isEmpty()
                         ? ""
                         : SqlWriter.names(join.left().columns()) + ", ");
-        if (!join.keys().isEmpty() && !hasCondition()) {
+        long plainKeys = keys().stream().filter(key -> !key.nullsEqual()).count();
+        if (!keys().isEmpty() && !hasCondition() && (plainKeys <= 1 || plainKeys == keys().size())) {
             return kept + "__mark_join_marker AS " + Sql.name(mark) + from(left, "JOIN BY (TYPE MARK)", right);
         }
         // A key whose NULLs are not equal cannot narrow the search: a NULL on either side makes the mark NULL.
@@ -54,7 +56,15 @@ record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressio
     }
 
     private String from(String leftSql, String kind, String rightSql) {
-        return " FROM (" + leftSql + ") l " + kind + " (" + rightSql + ") r ON " + test(join.keys());
+        return " FROM (" + leftSql + ") l " + kind + " (" + rightSql + ") r ON " + test(keys());
+    }
+
+    /** DuckDB's MARK join wants the plain key last, and gives NULL for false if another key is repeated. */
+    private List<Rel.JoinKey> keys() {
+        return join.keys().stream()
+                .distinct()
+                .sorted(Comparator.comparing(key -> !key.nullsEqual()))
+                .toList();
     }
 
     private String test(List<Rel.JoinKey> keys) {

@@ -3,6 +3,7 @@ package reckon.sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,15 @@ public record OutputComparison(int tables, List<String> differences) {
                 PathUtils.deleteDirectory(spill);
             }
         } catch (IOException | SQLException e) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "cannot compare the outputs: " + e, e);
+        }
+    }
+
+    /** For many small comparisons, on a database that may read both folders. */
+    public static OutputComparison of(Connection database, Path expected, Path actual) {
+        try {
+            return compare(new Session(database), expected, actual);
+        } catch (IOException e) {
             throw new ReckonException(ReckonException.Kind.USAGE, "cannot compare the outputs: " + e, e);
         }
     }

@@ -10,7 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
@@ -23,7 +24,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. */
 record Session(Connection connection) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
-    private static final AtomicReference<@Nullable Connection> IDLE = new AtomicReference<>();
+    /** Opening a database takes longer than binding a small pipeline, and several may be bound at once. */
+    private static final Queue<Connection> IDLE = new ArrayBlockingQueue<>(8);
     /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
     private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
     /** DuckDB bounds the depth of what it writes. */
@@ -41,7 +43,7 @@ record Session(Connection connection) implements AutoCloseable {
      */
     static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
         try {
-            Connection idle = IDLE.getAndSet(null);
+            Connection idle = IDLE.poll();
             Connection database = idle != null
                     ? idle
                     : Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""));
@@ -50,7 +52,7 @@ record Session(Connection connection) implements AutoCloseable {
                     new Session(database.unwrap(DuckDBConnection.class).duplicate())) {
                 session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
                 T result = work.apply(session);
-                kept = IDLE.compareAndSet(null, database);
+                kept = IDLE.offer(database);
                 return result;
             } finally {
                 if (!kept) {

@@ -32,9 +32,9 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
         }
         String position = "row_number() OVER (" + specification(window.keys(), fullOrder()) + ")";
         String peers = " OVER (" + specification(window.keys(), window.orderBy()) + ")";
-        return "SELECT * EXCLUDE (peers_before, peers_after), " + calls + " FROM (SELECT *, " + position + " - rank()"
-                + peers + " AS peers_before, count(*)" + peers + " - " + position + " AS peers_after FROM (" + input
-                + "))";
+        return "SELECT * EXCLUDE (place, peers_before, peers_after), " + calls + " FROM (SELECT *, " + position
+                + " AS place, place - rank()" + peers + " AS peers_before, count(*)" + peers
+                + " - place AS peers_after FROM (" + input + "))";
     }
 
     static String specification(List<Column> keys, List<SortKey> order) {
@@ -58,7 +58,11 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
         if (isRestatedInRows(call)) {
             String start = usesPeers(frame.start()) ? "peers_before" : "UNBOUNDED";
             String end = usesPeers(frame.end()) ? "peers_after" : "UNBOUNDED";
-            return over(call, inner, fullOrder(), " ROWS BETWEEN " + start + " PRECEDING AND " + end + " FOLLOWING");
+            String rows = " ROWS BETWEEN " + start + " PRECEDING AND " + end + " FOLLOWING";
+            // A second sort could swap rows that are equal in the full order, and each has offsets for its own place.
+            return needsPeerOffsets(call)
+                    ? over(call, inner, List.of(), " ORDER BY place" + rows)
+                    : over(call, inner, fullOrder(), rows);
         }
         List<SortKey> sorted = call.call().distinct()
                 ? inner

@@ -1,10 +1,7 @@
 package reckon.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -29,11 +26,11 @@ class RoundTripTest {
         bench.close();
     }
 
-    static List<String> distributed() throws IOException {
+    static List<String> distributed() {
         return corpus("distributed.sql");
     }
 
-    static List<String> opaque() throws IOException {
+    static List<String> opaque() {
         return corpus("opaque.sql");
     }
 
@@ -61,12 +58,10 @@ class RoundTripTest {
         }
     }
 
-    private static List<String> corpus(String name) throws IOException {
-        try (InputStream file = RoundTripTest.class.getResourceAsStream(name)) {
-            return new String(file.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("--"))
-                    .toList();
-        }
+    private static List<String> corpus(String name) {
+        return SampleTables.resource(name)
+                .lines()
+                .filter(line -> !line.isBlank() && !line.startsWith("--"))
+                .toList();
     }
 }

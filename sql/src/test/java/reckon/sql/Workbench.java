@@ -30,14 +30,9 @@ final class Workbench implements AutoCloseable {
     private final Session planned;
 
     Workbench(Path folder) throws SQLException {
-        this(folder, false);
-    }
-
-    /** @param ordersJoins lets DuckDB order the joins, since no planner has */
-    Workbench(Path folder, boolean ordersJoins) throws SQLException {
         this.folder = folder;
         this.stock = open(Databases.UNEVEN_AVERAGES);
-        this.planned = open(Databases.PLANNED_SQL_DISABLES.replace("join_order,", ordersJoins ? "" : "join_order,"));
+        this.planned = open(Databases.PLANNED_SQL_DISABLES);
         stock.setVariables(SETTINGS.variables());
         stock.execute("CREATE MACRO next_number(series, n) AS CAST(n AS BIGINT)");
     }

@@ -173,3 +173,16 @@ SELECT id FROM l WHERE a >= 0 AND b >= 0 AND NOT EXISTS (FROM r WHERE x = a AND 
 SELECT id, EXISTS (FROM r WHERE x = a AND y < b), b NOT IN (SELECT y FROM r WHERE x <> a) FROM l WHERE a >= 0 AND b >= 0
 SELECT id FROM l WHERE id > 2 AND b < (SELECT avg(y) FROM r WHERE x = a) AND 0 = (SELECT count(*) FROM r WHERE y = b AND x > 1)
 SELECT l.id FROM l JOIN l m ON l.b = m.a WHERE NOT EXISTS (FROM r WHERE x = l.a AND y <> l.b) OR m.id = 3
+
+-- ASOF joins
+SELECT id, z FROM l ASOF JOIN (SELECT DISTINCT ON (y) * FROM read_parquet('r.parquet') ORDER BY y, z) ON b >= y
+SELECT id, n FROM l ASOF LEFT JOIN (SELECT x, y, count(*) AS n FROM r GROUP BY ALL) ON a = x AND b > y
+SELECT id, n FROM l ASOF LEFT JOIN (SELECT x, y, min(z) AS n FROM r GROUP BY ALL) ON b + 1 <= y AND a IS NOT DISTINCT FROM x
+SELECT l.id, m.id, m.li FROM l ASOF JOIN (FROM l WHERE id % 2 = 0) m ON l.t < m.t AND l.a = m.a
+SELECT count(*) FROM l ASOF JOIN (SELECT DISTINCT x AS a FROM r) USING (a)
+
+-- A repeated correlation
+SELECT id, b NOT IN (SELECT y FROM r WHERE a = x AND a = x) FROM l
+
+-- What DuckDB 1.5 allowed or meant
+SELECT a // b, a % b, d % 0, list_transform(li, v -> v + 1), s ~ 'n', s !~ 'a.t' FROM l

@@ -1,0 +1,120 @@
+package reckon.acceptance.fuzz;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.commons.io.FileUtils;
+import reckon.input.Catalog;
+import reckon.input.LocalSite;
+import reckon.plan.ReckonException;
+import reckon.sql.Databases;
+import reckon.sql.OutputComparison;
+import reckon.sql.ReferenceRun;
+import reckon.sql.Sql;
+
+/** Judges pipelines on one dataset. */
+final class Judge implements AutoCloseable {
+    enum Outcome {
+        EQUALS_REFERENCE,
+        EQUALS_OTHER_PLAN,
+        REFERENCE_FAILS,
+        ENGINE_FAILS,
+        DIFFERS;
+
+        boolean isFault() {
+            return this == ENGINE_FAILS || this == DIFFERS;
+        }
+    }
+
+    record Verdict(Outcome outcome, String detail) {}
+
+    private final Engine engine;
+    private final Path folder;
+    private final Path input;
+    private final Dataset data;
+    private final LocalSite site = new LocalSite();
+    private final Catalog catalog;
+    private final Connection comparer;
+
+    Judge(Engine engine, long dataSeed, Path folder) throws IOException, SQLException {
+        this.engine = engine;
+        this.folder = folder;
+        input = folder.resolve("input");
+        data = Dataset.write(dataSeed, input);
+        catalog = Catalog.shared(
+                site, input.toString(), folder.resolve("warehouse").toString());
+        comparer = Databases.open(Databases.Settings.reading(List.of(folder)));
+    }
+
+    Dataset data() {
+        return data;
+    }
+
+    /** @param other a second setting, which stands in for the reference where the pipeline leaves choices */
+    Verdict judge(RandomPipeline pipeline, Setting setting, Setting other) {
+        Path outputs = folder.resolve("outputs");
+        FileUtils.deleteQuietly(outputs.toFile());
+        Path expected = outputs.resolve("reference");
+        Path actual = outputs.resolve("engine");
+        try {
+            if (pipeline.leavesChoices()) {
+                engine.run(pipeline.sql(), other, catalog, input, expected);
+            }
+            engine.run(pipeline.sql(), setting, catalog, input, actual);
+        } catch (RuntimeException e) {
+            return runReference(pipeline, outputs.resolve("excuse"))
+                    .orElse(new Verdict(Outcome.ENGINE_FAILS, e + " at " + e.getStackTrace()[0]));
+        }
+        Optional<Verdict> failure = pipeline.leavesChoices() ? Optional.empty() : runReference(pipeline, expected);
+        return failure.orElseGet(() -> compare(pipeline, expected, actual));
+    }
+
+    /** Empty if it succeeds. */
+    private Optional<Verdict> runReference(RandomPipeline pipeline, Path out) {
+        try {
+            new ReferenceRun(input, null, Engine.VARIABLES, Map.of(), Engine.TIME_ZONE, 1, true)
+                    .run("random.sql", pipeline.sql(), out);
+            return Optional.empty();
+        } catch (ReckonException e) {
+            return Optional.of(new Verdict(Outcome.REFERENCE_FAILS, String.valueOf(e.getMessage())));
+        }
+    }
+
+    private Verdict compare(RandomPipeline pipeline, Path expected, Path actual) {
+        OutputComparison comparison = OutputComparison.of(comparer, expected, actual);
+        Outcome equal = pipeline.leavesChoices() ? Outcome.EQUALS_OTHER_PLAN : Outcome.EQUALS_REFERENCE;
+        if (comparison.isEqual()) {
+            return new Verdict(equal, "");
+        }
+        String table = comparison.differences().getFirst().replaceAll(":.*", "") + "/*.parquet";
+        return new Verdict(
+                Outcome.DIFFERS,
+                comparison + "\nmissing " + surplus(expected.resolve(table), actual.resolve(table)) + "\nextra   "
+                        + surplus(actual.resolve(table), expected.resolve(table)));
+    }
+
+    private String surplus(Path files, Path others) {
+        try (Statement statement = comparer.createStatement();
+                ResultSet rows = statement.executeQuery(
+                        "SELECT left(CAST(list(r ORDER BY r)[:3] AS VARCHAR), 600) FROM (FROM %s EXCEPT ALL FROM %s) r"
+                                .formatted(Sql.literal(files.toString()), Sql.literal(others.toString())))) {
+            rows.next();
+            return String.valueOf(rows.getString(1));
+        } catch (SQLException e) {
+            return e.toString();
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        comparer.close();
+        catalog.close();
+        site.close();
+    }
+}

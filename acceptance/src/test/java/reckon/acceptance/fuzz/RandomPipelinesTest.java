@@ -1,0 +1,33 @@
+package reckon.acceptance.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** For other seeds, set {@code -Dfuzz.first=N -Dfuzz.seeds=COUNT}, and perhaps {@code -Dfuzz.threads}. */
+class RandomPipelinesTest {
+    private static final int USUAL_SEEDS = 200;
+
+    @Test
+    void everyPlanGivesTheRowsAndTypesOfTheReference(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws InterruptedException, ExecutionException {
+        long first = Long.getLong("fuzz.first", 0);
+        List<Long> seeds = LongStream.range(first, first + Integer.getInteger("fuzz.seeds", USUAL_SEEDS))
+                .boxed()
+                .toList();
+        Campaign campaign = Campaign.run(seeds, Integer.getInteger("fuzz.threads", 2), folder);
+        System.out.println(campaign);
+        assertThat(campaign.faults()).isEmpty();
+        assertThat(campaign.skipped()).as("pipelines that DuckDB cannot run").isLessThanOrEqualTo(seeds.size() / 50);
+        if (seeds.size() >= USUAL_SEEDS) {
+            assertThat(campaign.operatorsAndRules())
+                    .contains("AssignRange", "Dedup", "Limit", "Numbering", "Sieve", "Union", "Unnest", "Window");
+        }
+    }
+}

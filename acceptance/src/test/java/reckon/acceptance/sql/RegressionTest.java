@@ -1,0 +1,105 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.planner.InProcess;
+import reckon.plan.Rel;
+import reckon.planner.PlanOptions;
+import reckon.sql.Sql;
+
+/** Small forms of the faults that random pipelines and comparisons with DuckDB 1.5 have found. */
+class RegressionTest {
+    private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(100);
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("t", 3, """
+                SELECT i, nullif(i % 7, 0) AS k, CAST(hash(i) % 10000 / 100 AS DECIMAL(9, 2)) AS price,
+                       CASE WHEN i % 3 = 1 THEN 'n/a' ELSE CAST(i % 50 AS VARCHAR) END AS digits
+                FROM range(2000) rows(i)""");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    private static String pipeline(String sql) {
+        return "CREATE VIEW t AS FROM 't/*.parquet';\n" + sql;
+    }
+
+    private static List<String> rows(String query) {
+        Path output =
+                engine.run(pipeline("CREATE TABLE result AS " + query), SPREAD).output();
+        return RunningCluster.rows("FROM " + Sql.literal(output + "/result/*.parquet") + " ORDER BY ALL");
+    }
+
+    @Test
+    void theLenientCopyOfAFilterDoesNotRaiseBesideItsOriginal() {
+        engine.check(pipeline("""
+                CREATE VIEW clean AS FROM t WHERE i % 3 <> 1;
+                CREATE TABLE result AS FROM clean WHERE CAST(digits AS INTEGER) > 45"""), SPREAD);
+    }
+
+    /** Stock DuckDB raises here. */
+    @Test
+    void tryCatchesACastThatIsWrittenTwice() {
+        assertThat(rows("SELECT TRY(digits::INTEGER), TRY(digits::INTEGER + 1) FROM t WHERE i IN (1, 2)"))
+                .containsExactly("2,3", "null,null");
+    }
+
+    @Test
+    void whatDuckDb2ChangedKeepsItsReleasedMeaning() {
+        assertThat(
+                        rows(
+                                "SELECT 1 // i, 1 % i, price % 0, list_transform([i], x -> x + 1), 'abc' || i ~ 'b' FROM t WHERE i = 0"))
+                .containsExactly("null,null,null,[1],false");
+    }
+
+    @Test
+    void anAverageHasTheSameBitsInAStatementThatRunsWhole() {
+        InProcess.Run run = engine.check(pipeline("""
+                CREATE TABLE result AS WITH RECURSIVE r(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 99)
+                SELECT n, avg(price), sum(price), count(price) FROM r JOIN t ON i % 100 = n AND i < 1300 GROUP BY n"""), SPREAD);
+        assertThat(run.uses(Rel.Opaque.class)).isTrue();
+    }
+
+    @Test
+    void numbersMayReachAnOutputInAListButNoneMayBeLeftOut() {
+        String sql = pipeline("""
+                CREATE VIEW lines AS SELECT next_number('A,B', row_number() OVER (ORDER BY i)) AS n, * FROM t;
+                CREATE TABLE result AS SELECT k, list(n ORDER BY n) %s FROM lines %s GROUP BY k""");
+        engine.check(sql.formatted("", ""), SPREAD);
+        engine.check(sql.formatted("", "WHERE i >= 0"), SPREAD);
+        assertThatThrownBy(() -> engine.run(sql.formatted("", "WHERE i > 0"), SPREAD))
+                .hasMessageContaining("A,B would have a gap: 1 of");
+        assertThatThrownBy(() -> engine.run(sql.formatted("FILTER (i > 1)", ""), SPREAD))
+                .hasMessageContaining("A,B would have a gap");
+    }
+
+    @Test
+    void aFrameEndsAtTheLastPeerAmongIdenticalRows() {
+        engine.check(pipeline("""
+                CREATE TABLE result AS SELECT k, n, last_value(n) OVER w, lag(length(digits) // 9 IGNORE NULLS) OVER w
+                FROM (SELECT k, i % 11 AS n, digits FROM t) WINDOW w AS (PARTITION BY k ORDER BY n)"""), InProcess.OPTIONS);
+    }
+
+    @Test
+    void anAsOfJoinWithoutAKeyIsSpread() {
+        InProcess.Run run = engine.check(pipeline("""
+                CREATE TABLE result AS SELECT t.i, rates.price FROM t ASOF LEFT JOIN (FROM t WHERE k > 2) rates ON t.i > rates.i"""), SPREAD);
+        assertThat(run.uses(Rel.Opaque.class)).isFalse();
+        assertThat(run.uses(Rel.AssignRange.class)).isTrue();
+    }
+}
