@@ -15,5 +15,8 @@ members of the real ledger, with 40 items, each of whose submissions is lost wit
 The gain is in work, much less in rounds: a third of the batches need a second round either way, but it holds one item
 instead of forty. The test's default of 150 trials gave 40.41 and 58.93.
 
+Stale verdicts occur only in that test and in the simulator. The coordinator proposes a round when its stages are
+complete, and names nothing as lost, so in a real cluster an item is either accepted or in conflict.
+
 An item that was accepted stays accepted when its output is lost later, since a reader may have seen it. If it was a choice
 that cannot be made again, the run restarts as a new execution, and entries of the old one are refused.

@@ -16,6 +16,16 @@ run. It is checked at every open and after every window, so a file rewritten whi
 fails a running run. The hash is CRC32 and CRC32C together: both are intrinsics, so they are fast in a cold JVM, and
 nobody here is an adversary.
 
+At first every Parquet file was known by its footer alone. A test then corrected one value of a table of three rates,
+uncompressed, from 5 to 6, and the footer stayed byte for byte the same: the old key would have returned the old
+invoices. Small tables are the ones that people correct, so a Parquet file of up to 256 KiB is now hashed whole, as a
+CSV file is. On a night of a million events, 885 of the 900 files are that small, and hold 61 MB. Pinning them from the
+page cache took 46 and 38 ms, against 47 and 35 ms by footers (medians of 41, two trials, on a busy machine).
+
+For larger files the gap stays. To refuse a repeated key whose files were written after its admission would close it, but
+would also refuse every night that was merely copied again. Corrected input under a new key is never lost: at worst it
+is taken for the billed night, and needs `--again`.
+
 ## Files with different columns
 
 Stock DuckDB takes the first file's schema and casts the others to it, so the result depends on the files' names.

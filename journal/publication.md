@@ -31,6 +31,11 @@ none.
 Run ids therefore carry the ledger's id and the admission's index, and a view calls a run failed only if it has applied that
 index.
 
+A committed run cannot fail, and later runs wait behind it, so whatever could keep it from its place must be found
+before admission or be impossible. The first version missed two cases: a table named `_run.json`, whose folder took the
+manifest's name, and a place that held the run of another key, as after a `mv`. The first is now escaped, and the second
+refused.
+
 ## On S3
 
 There is no rename, so files stay where attempts put them and one conditional write adds the manifest. Since the staged
