@@ -3,10 +3,14 @@ package reckon.local;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import reckon.api.ApiJson;
 import reckon.coordinator.Ports;
+import reckon.plan.StoredFormat;
+import tools.jackson.databind.JsonNode;
 
 /**
  * What a local cluster consists of, as stored in its folder.
@@ -14,7 +18,7 @@ import reckon.coordinator.Ports;
  * @param coordinators their addresses
  */
 public record Layout(int format, List<String> coordinators, Size size) {
-    private static final int FORMAT = 1;
+    private static final StoredFormat FORMAT = new StoredFormat(1);
     private static final int COORDINATORS = 3;
     /** Below the ports that the system hands out by itself, so that they are still free after a restart. */
     private static final int LOWEST_PORT = 12_000;
@@ -40,10 +44,16 @@ public record Layout(int format, List<String> coordinators, Size size) {
                 for (int port = first; port < first + ports; port += Ports.COUNT) {
                     coordinators.add("127.0.0.1:" + port);
                 }
-                return new Layout(FORMAT, coordinators, size);
+                return new Layout(FORMAT.version(), coordinators, size);
             }
         }
         throw new IOException("found no free ports");
+    }
+
+    static Layout read(Path file) {
+        JsonNode stored = ApiJson.MAPPER.readTree(file);
+        FORMAT.check(stored.path("format").asInt(0), file.toString());
+        return ApiJson.MAPPER.treeToValue(stored, Layout.class);
     }
 
     Layout withSize(Size newSize) {

@@ -56,9 +56,7 @@ public final class LocalCluster {
     }
 
     public Optional<Layout> storedLayout() {
-        return Optional.of(layoutFile())
-                .filter(Files::exists)
-                .map(file -> ApiJson.MAPPER.readValue(file, Layout.class));
+        return Optional.of(layoutFile()).filter(Files::exists).map(Layout::read);
     }
 
     public Layout layout() {

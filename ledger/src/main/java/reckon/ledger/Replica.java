@@ -6,12 +6,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import reckon.plan.StoredFormat;
 
 /**
  * The state machine as a replicated log sees it: entries and snapshots of bytes. A large command is cut into several
  * entries, and takes effect with the last of them.
  */
 public final class Replica {
+    /** Of entries, snapshots and the folder that holds them. */
+    public static final StoredFormat FORMAT = new StoredFormat(1);
+
     /** Small enough that one entry neither passes the log's limit nor delays a heartbeat. */
     public static final int PART_BYTES = 1 << 20;
 
@@ -33,20 +37,20 @@ public final class Replica {
     }
 
     public Replica(byte[] snapshot) {
-        Snapshot stored = StoredFormat.read(snapshot, Snapshot.class, "The ledger's snapshot");
+        Snapshot stored = FORMAT.unpack(snapshot, Snapshot.class, "The ledger's snapshot");
         state = new LedgerState(new Book(stored.book()));
         waiting.addAll(stored.waiting());
     }
 
     /** More than {@link #MAX_PARTS} entries must not be submitted. */
     public static List<byte[]> entriesOf(long submission, Command command) {
-        byte[] whole = StoredFormat.write(command);
+        byte[] whole = FORMAT.pack(command);
         int parts = Math.ceilDiv(whole.length, PART_BYTES);
         List<byte[]> entries = new ArrayList<>();
         for (int number = 0; number < parts; number++) {
             int length = Math.min(PART_BYTES, whole.length - number * PART_BYTES);
             entries.add(ByteBuffer.allocate(HEADER_BYTES + length)
-                    .put(StoredFormat.VERSION)
+                    .put((byte) FORMAT.version())
                     .putLong(submission)
                     .putInt(number)
                     .putInt(parts)
@@ -59,7 +63,7 @@ public final class Replica {
     /** Empty while the entry's command lacks other parts. */
     public Optional<Applied> apply(long index, long term, ByteBuffer entry) {
         String what = "Log entry " + index;
-        StoredFormat.checkVersion(entry.get(), what);
+        FORMAT.check(entry.get(), what);
         long submission = entry.getLong();
         int number = entry.getInt();
         int parts = entry.getInt();
@@ -82,12 +86,12 @@ public final class Replica {
         waiting.removeIf(part -> part.submission() == submission);
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         own.forEach(part -> whole.writeBytes(part.bytes()));
-        Command command = StoredFormat.read(whole.toByteArray(), Command.class, what);
+        Command command = FORMAT.unpack(whole.toByteArray(), Command.class, what);
         return Optional.of(new Applied(submission, command, state.apply(index, term, command, parts)));
     }
 
     public byte[] snapshot() {
-        return StoredFormat.write(new Snapshot(state.stored(), waiting));
+        return FORMAT.pack(new Snapshot(state.stored(), waiting));
     }
 
     public LedgerView view() {

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import reckon.ledger.StoredFormat;
+import reckon.ledger.Replica;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 
@@ -32,15 +32,15 @@ final class MemberFolder {
         if (Files.exists(log())) {
             throw new ReckonException(ReckonException.Kind.USAGE, directory + " already holds a ledger");
         }
-        write(new Label(StoredFormat.VERSION, id, true));
+        write(new Label(Replica.FORMAT.version(), id, true));
     }
 
     Label open() throws IOException {
         if (!Files.exists(labelFile())) {
-            write(new Label(StoredFormat.VERSION, id, false));
+            write(new Label(Replica.FORMAT.version(), id, false));
         }
         var stored = Json.TEXT.readTree(Files.readAllBytes(labelFile()));
-        StoredFormat.checkVersion(stored.path("format").asInt(), "The ledger in " + directory);
+        Replica.FORMAT.check(stored.path("format").asInt(), "The ledger in " + directory);
         Label label = Json.TEXT.treeToValue(stored, Label.class);
         if (!label.id().equals(id)) {
             throw new ReckonException(
@@ -52,7 +52,7 @@ final class MemberFolder {
 
     /** Keeps the log for the operator, and leaves the member with an empty one. */
     Path setLogAside() throws IOException {
-        write(new Label(StoredFormat.VERSION, id, false));
+        write(new Label(Replica.FORMAT.version(), id, false));
         Path aside = directory.resolve("superseded-" + System.currentTimeMillis());
         Files.move(log(), aside, StandardCopyOption.ATOMIC_MOVE);
         sync(directory);

@@ -1,4 +1,4 @@
-package reckon.ledger;
+package reckon.plan;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -9,26 +9,22 @@ import java.io.UncheckedIOException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
-import reckon.plan.Json;
-import reckon.plan.ReckonException;
 
-/** A record as a version byte and deflated Smile. The deflated stream ends with a checksum. */
-public final class StoredFormat {
-    public static final byte VERSION = 1;
-
-    private StoredFormat() {}
-
-    public static void checkVersion(int version, String what) {
-        if (version != VERSION) {
+/** The version in which this release stores one kind of thing. It reads no other. */
+public record StoredFormat(int version) {
+    /** @param what starts the sentence of the refusal */
+    public void check(int found, String what) {
+        if (found != version) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "%s has format %d, and this release reads format %d".formatted(what, version, VERSION));
+                    "%s has format %d, and this release reads format %d".formatted(what, found, version));
         }
     }
 
-    static byte[] write(Object value) {
+    /** A record as a version byte and deflated Smile. The deflated stream ends with a checksum. */
+    public byte[] pack(Object value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        bytes.write(VERSION);
+        bytes.write(version);
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED);
                 OutputStream out = new DeflaterOutputStream(bytes, deflater)) {
             out.write(Json.BINARY.writeValueAsBytes(value));
@@ -38,10 +34,10 @@ public final class StoredFormat {
         return bytes.toByteArray();
     }
 
-    static <T> T read(byte[] bytes, Class<T> type, String what) {
+    public <T> T unpack(byte[] bytes, Class<T> type, String what) {
         try (InputStream stored = new ByteArrayInputStream(bytes);
                 InputStream in = new InflaterInputStream(stored)) {
-            checkVersion(stored.read(), what);
+            check(stored.read(), what);
             return Json.BINARY.readValue(in.readAllBytes(), type);
         } catch (IOException e) {
             throw new ReckonException(ReckonException.Kind.DATA, what + " is damaged: " + e.getMessage(), e);

@@ -6,6 +6,7 @@ import java.util.List;
 import reckon.plan.Json;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -18,10 +19,10 @@ import tools.jackson.databind.DeserializationFeature;
  */
 record Manifest(int format, Receipt receipt, List<OutputFile> files) {
     static final String FILE_NAME = "_run.json";
-    private static final int FORMAT = 1;
+    private static final StoredFormat FORMAT = new StoredFormat(1);
 
     Manifest(Receipt receipt, List<OutputFile> files) {
-        this(FORMAT, receipt, files);
+        this(FORMAT.version(), receipt, files);
     }
 
     byte[] bytes() {
@@ -31,12 +32,7 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
     static Manifest read(InputStream in, String location, boolean withFiles) throws IOException {
         try (JsonParser parser = Json.TEXT.createParser(in)) {
             parser.nextToken();
-            int format = field(parser, "format", Integer.class, location);
-            if (format != FORMAT) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA,
-                        "%s has format %d, and this release reads format %d".formatted(location, format, FORMAT));
-            }
+            FORMAT.check(field(parser, "format", Integer.class, location), location);
             Receipt receipt = field(parser, "receipt", Receipt.class, location);
             return new Manifest(
                     receipt, withFiles ? List.of(field(parser, "files", OutputFile[].class, location)) : List.of());
