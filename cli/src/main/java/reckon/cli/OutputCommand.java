@@ -8,6 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import reckon.client.Client;
 import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "output", description = "Prints the folder of a published run, or its files on an object store.")
@@ -29,7 +30,7 @@ final class OutputCommand implements Callable<Integer> {
         String place = output.path("output").asString();
         printer.print(
                 output,
-                () -> place.startsWith("s3://")
+                () -> S3Address.matches(place)
                         ? output.path("tables")
                                 .valueStream()
                                 .flatMap(JsonNode::valueStream)

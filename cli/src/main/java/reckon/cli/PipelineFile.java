@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
 
 /** A pipeline, its input and its variables. */
 final class PipelineFile {
@@ -49,7 +50,7 @@ final class PipelineFile {
     }
 
     static String absolute(String place) {
-        return place.startsWith("s3://")
+        return S3Address.matches(place)
                 ? place
                 : Path.of(place).toAbsolutePath().normalize().toString();
     }

@@ -55,7 +55,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Below the range from which outgoing connections take their ports, so that a restart finds its own free. */
     static Member newMember(String id) {
-        while (true) {
+        for (int attempt = 0; attempt < 100; attempt++) {
             int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
             try (ServerSocket free = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 return new Member(id, "127.0.0.1", free.getLocalPort());
@@ -63,6 +63,7 @@ final class TestCluster implements AutoCloseable {
                 // Try another.
             }
         }
+        return fail("found no free port");
     }
 
     /** A certificate that is its own authority. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import reckon.api.PipelineRequest;
@@ -15,6 +16,7 @@ import reckon.input.LocalSite;
 import reckon.plan.ReckonException;
 import reckon.planner.PlanOptions;
 import reckon.protocol.WorkerInfo;
+import reckon.s3.S3Address;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
 
@@ -22,6 +24,7 @@ import reckon.site.RemoteSites;
 final class ClusterPlanning {
     private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(10);
     private static final int PLANS_AT_ONCE = 4;
 
     private final LocalSite shared = new LocalSite();
@@ -40,7 +43,7 @@ final class ClusterPlanning {
                     ReckonException.Kind.USAGE,
                     "input on the workers' disks needs --expect-files, so that a dead machine's files are never left out");
         }
-        if (!request.input().startsWith("/") && !request.input().startsWith("s3://")) {
+        if (!request.input().startsWith("/") && !S3Address.matches(request.input())) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
         }
@@ -55,7 +58,7 @@ final class ClusterPlanning {
                         .mapToLong(worker -> worker.memoryBytes() / worker.slots())
                         .min()
                         .orElseThrow());
-        turns.acquireUninterruptibly();
+        takeTurn();
         try {
             Catalog catalog = request.inputOnWorkers()
                     ? Catalog.onMachines(machines, shared, request.input(), warehouse)
@@ -64,6 +67,18 @@ final class ClusterPlanning {
         } finally {
             turns.release();
         }
+    }
+
+    private void takeTurn() {
+        try {
+            if (turns.tryAcquire(WAIT_FOR_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw new ReckonException(
+                ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
     }
 
     /** A new leader's workers arrive over a moment, and a plan made for the first few would be slow. */

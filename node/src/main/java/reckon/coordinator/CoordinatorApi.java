@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,7 +23,6 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
-import reckon.net.Address;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.WorkerInfo;
@@ -34,7 +31,7 @@ import reckon.schedule.WorkerView;
 import reckon.web.Metrics;
 
 /**
- * The routes of docs/api.md.
+ * The routes of docs/api.md that concern runs, series and status.
  *
  * @param leadership throws unless this coordinator leads
  */
@@ -45,8 +42,6 @@ record CoordinatorApi(
     private record Output(String key, String output, SortedMap<String, List<String>> tables) {}
 
     private record SeriesStart(@Nullable Long last) {}
-
-    private record Replacement(String oldId, String newId, String address) {}
 
     List<Route> routes() {
         return List.of(
@@ -66,16 +61,7 @@ record CoordinatorApi(
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/output", request -> output(request.argument())),
                 Route.post("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
-                Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))),
-                Route.post(
-                        "/v1/coordinators/replace", request -> Optional.of(replace(request.bodyAs(Replacement.class)))),
-                Route.post(
-                        "/v1/coordinators/recover",
-                        _ -> Optional.of(repair(services.majority().ledger().recover()))),
-                Route.post(
-                        "/v1/coordinators/catch-up",
-                        _ -> Optional.of(Map.of(
-                                "learnt_runs", leadership.get().publisher().catchUp()))));
+                Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))));
     }
 
     private ClusterStatus.Self self() {
@@ -209,30 +195,5 @@ record CoordinatorApi(
         leader.publisher().requireInStep();
         services.majority().require(new Command.StartSeries(request.argument(), last));
         return Map.of(request.argument(), last);
-    }
-
-    private Map<String, Boolean> replace(Replacement change) {
-        services.majority().apply(new Command.NoOp());
-        Map<String, Boolean> done = repair(services.majority()
-                .ledger()
-                .replace(change.oldId(), CoordinatorConfig.member(change.newId(), Address.parse(change.address()))));
-        // Workers that hear nothing now are told when they next knock.
-        leadership
-                .get()
-                .scheduler()
-                .workers()
-                .forEach(view -> services.tellCoordinators(view.worker().address()));
-        return done;
-    }
-
-    private static Map<String, Boolean> repair(CompletableFuture<Void> work) {
-        try {
-            work.join();
-            return Map.of("done", true);
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof ReckonException known
-                    ? known
-                    : new ReckonException(ReckonException.Kind.TRANSIENT, String.valueOf(e.getMessage()), e);
-        }
     }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,9 +67,9 @@ public final class CoordinatorNode implements AutoCloseable {
                 Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(scratch.resolve("rehearsal")));
         transport.start();
         List<Route> routes = new ArrayList<>(WebPage.routes());
-        routes.addAll(new CoordinatorApi(
-                        config, services, () -> leadership.orElseThrow(majority::notLeader), rehearsal::isAlive)
-                .routes());
+        Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
+        routes.addAll(new CoordinatorApi(config, services, leader, rehearsal::isAlive).routes());
+        routes.addAll(new RepairApi(services, leader).routes());
         api = new ApiServer(config.address(), config.credentials(), routes);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
     }

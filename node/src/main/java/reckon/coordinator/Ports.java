@@ -12,7 +12,7 @@ public final class Ports {
         return coordinator.plus(1);
     }
 
-    public static Address forRaft(Address coordinator) {
+    static Address forRaft(Address coordinator) {
         return coordinator.plus(2);
     }
 

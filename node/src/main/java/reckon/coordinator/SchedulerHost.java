@@ -216,6 +216,9 @@ final class SchedulerHost implements AutoCloseable {
                     .orTimeout(Majority.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (CompletionException e) {
+            if (!thread.isShutdown()) {
+                LOG.warn("The scheduler gave no answer", e.getCause());
+            }
             throw services.majority().notLeader();
         }
     }

@@ -5,12 +5,15 @@ import reckon.plan.ReckonException;
 
 /** A host and a port. */
 public record Address(String host, int port) {
+    private static final int HIGHEST_PORT = 65_535;
+
     public static Address parse(String text) {
         int colon = text.lastIndexOf(':');
-        if (colon < 1 || !text.substring(colon + 1).matches("[0-9]{1,5}")) {
+        String port = text.substring(colon + 1);
+        if (colon < 1 || !port.matches("[0-9]{1,5}") || Integer.parseInt(port) > HIGHEST_PORT) {
             throw new ReckonException(ReckonException.Kind.USAGE, "'" + text + "' is not of the form HOST:PORT");
         }
-        return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+        return new Address(text.substring(0, colon), Integer.parseInt(port));
     }
 
     public InetSocketAddress resolve() {

@@ -22,10 +22,6 @@ final class Link {
         return connected.channel();
     }
 
-    long queuedBytes() {
-        return queuedBytes.get();
-    }
-
     CompletableFuture<Void> write(ByteBuf frame) {
         int bytes = frame.readableBytes();
         CompletableFuture<Void> written = new CompletableFuture<>();

@@ -115,21 +115,6 @@ public final class Transport implements AutoCloseable {
         link(new Route(to, lane));
     }
 
-    /** Fails whatever waits to be written to a node that is given up. */
-    public void disconnect(String to) {
-        for (Lane lane : Lane.values()) {
-            Link link = links.get(new Route(to, lane));
-            if (link != null) {
-                var _ = link.channel().close();
-            }
-        }
-    }
-
-    public long queuedBytes(String to, Lane lane) {
-        Link link = links.get(new Route(to, lane));
-        return link == null ? 0 : link.queuedBytes();
-    }
-
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);

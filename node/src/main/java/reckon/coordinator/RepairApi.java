@@ -1,0 +1,66 @@
+package reckon.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import reckon.api.Route;
+import reckon.ledger.Command;
+import reckon.net.Address;
+import reckon.plan.ReckonException;
+import reckon.raft.Member;
+
+/**
+ * The routes by which an operator repairs the ledger.
+ *
+ * @param leadership throws unless this coordinator leads
+ */
+record RepairApi(Services services, Supplier<Leadership> leadership) {
+    record Replacement(String oldId, String newId, String address) {
+        Replacement {
+            if (oldId == null || newId == null || address == null) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE, "the request needs `old_id`, `new_id` and `address`");
+            }
+        }
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.post(
+                        "/v1/coordinators/replace", request -> Optional.of(replace(request.bodyAs(Replacement.class)))),
+                Route.post(
+                        "/v1/coordinators/recover",
+                        _ -> Optional.of(await(services.majority().ledger().recover()))),
+                Route.post(
+                        "/v1/coordinators/catch-up",
+                        _ -> Optional.of(Map.of(
+                                "learnt_runs", leadership.get().publisher().catchUp()))));
+    }
+
+    private Map<String, Boolean> replace(Replacement change) {
+        services.majority().apply(new Command.NoOp());
+        Member fresh = CoordinatorConfig.member(change.newId(), Address.parse(change.address()));
+        Map<String, Boolean> done = await(services.majority().ledger().replace(change.oldId(), fresh));
+        // Workers that hear nothing now are told when they next knock.
+        leadership
+                .get()
+                .scheduler()
+                .workers()
+                .forEach(view -> services.tellCoordinators(view.worker().address()));
+        return done;
+    }
+
+    private static Map<String, Boolean> await(CompletableFuture<Void> repair) {
+        try {
+            repair.join();
+            return Map.of("done", true);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof ReckonException known
+                    ? known
+                    : new ReckonException(ReckonException.Kind.TRANSIENT, String.valueOf(e.getMessage()), e);
+        }
+    }
+}
