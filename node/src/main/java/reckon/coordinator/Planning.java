@@ -15,6 +15,7 @@ import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
+import reckon.planner.rewrite.ReadFields;
 import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
@@ -43,7 +44,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                         "expected " + request.expectFiles() + " input files, but found " + files + " under "
                                 + request.input());
             }
-            try (SampledStatistics statistics = SampledStatistics.open(pipeline.sources(), catalog::sample)) {
+            try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
                 return work.apply(new Planning(pipeline, statistics, options));
             }
         }

@@ -21,6 +21,9 @@ final class Sampling {
     private Sampling() {}
 
     static List<SampleRequest> requests(String root, Source source) {
+        if (source.fields().isEmpty()) {
+            return List.of();
+        }
         boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;
         List<Place> places = whole ? everyFile(source) : spread(source);
         Pins pins = new Pins(source);

@@ -27,6 +27,7 @@ import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
+import reckon.planner.rewrite.ReadFields;
 import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
@@ -144,7 +145,7 @@ public final class InProcess implements AutoCloseable {
                 site, input().toString(), folder.resolve("warehouse").toString())) {
             Pipeline pipeline =
                     Binder.bind(FILE_NAME, sql, new BindSettings(VARIABLES, Instant.EPOCH, "UTC"), catalog::pin);
-            try (SampledStatistics statistics = SampledStatistics.open(pipeline.sources(), catalog::sample)) {
+            try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
                 return use.apply(pipeline, statistics);
             }
         }

@@ -12,6 +12,10 @@ final class DropUnreadViews {
     private DropUnreadViews() {}
 
     static Pipeline apply(Pipeline pipeline, Context context) {
+        return context.withSteps(pipeline, keptSteps(pipeline));
+    }
+
+    static List<Step> keptSteps(Pipeline pipeline) {
         Set<String> read = new HashSet<>();
         List<Step> kept = new ArrayList<>();
         for (Step step : pipeline.steps().reversed()) {
@@ -20,6 +24,6 @@ final class DropUnreadViews {
                 Rels.readSteps(step.body()).forEach(read::add);
             }
         }
-        return context.withSteps(pipeline, kept.reversed());
+        return kept.reversed();
     }
 }

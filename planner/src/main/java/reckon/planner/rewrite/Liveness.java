@@ -36,15 +36,19 @@ final class Liveness {
     }
 
     static Pipeline walk(Pipeline pipeline, Context context, Visitor visitor) {
+        return context.withSteps(pipeline, walk(pipeline.steps(), visitor));
+    }
+
+    static List<Step> walk(List<Step> original, Visitor visitor) {
         Liveness liveness = new Liveness(visitor);
         List<Step> steps = new ArrayList<>();
-        for (Step step : pipeline.steps().reversed()) {
+        for (Step step : original.reversed()) {
             Set<Column> live = step.role() == Pipeline.Role.VIEW
                     ? liveness.readColumns.getOrDefault(step.name(), Set.of())
                     : new HashSet<>(step.body().columns());
             steps.add(step.withBody(liveness.visit(step.body(), live)));
         }
-        return context.withSteps(pipeline, steps.reversed());
+        return steps.reversed();
     }
 
     private Rel visit(Rel rel, Set<Column> live) {
