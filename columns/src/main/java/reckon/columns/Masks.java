@@ -77,8 +77,7 @@ final class Masks {
                 && strings.nulls() == null
                 && !word.isNull(0)) {
             // Most strings differ from a constant in their length alone.
-            return holding(
-                    strings, rows, Arrays.copyOfRange(word.data(), word.offsets()[0], word.offsets()[1]), true, true);
+            return equalTo(strings, rows, Arrays.copyOfRange(word.data(), word.offsets()[0], word.offsets()[1]));
         }
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
@@ -105,27 +104,18 @@ final class Masks {
         return mask;
     }
 
-    /** Whether each string holds the part; at its start, at its end, or at both if it must. */
-    static byte[] holding(Bytes strings, int rows, byte[] part, boolean atStart, boolean atEnd) {
+    private static byte[] equalTo(Bytes strings, int rows, byte[] word) {
+        int[] offsets = strings.offsets();
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
-            int first = strings.offsets()[i];
-            int last = strings.offsets()[i + 1] - part.length;
-            if (first <= last) {
-                mask[i] = bit(startsBetween(strings.data(), part, atEnd ? last : first, atStart ? first : last));
-            }
+            mask[i] = bit(offsets[i + 1] - offsets[i] == word.length && standsAt(strings.data(), offsets[i], word));
         }
         return mask;
     }
 
-    private static boolean startsBetween(byte[] data, byte[] part, int first, int last) {
-        for (int at = first; at <= last; at++) {
-            if (part.length == 0
-                    || (data[at] == part[0] && Arrays.equals(data, at, at + part.length, part, 0, part.length))) {
-                return true;
-            }
-        }
-        return false;
+    static boolean standsAt(byte[] data, int at, byte[] part) {
+        return part.length == 0
+                || (data[at] == part[0] && Arrays.equals(data, at, at + part.length, part, 0, part.length));
     }
 
     /** Without a branch, which unsorted data would defeat. The halves cannot overflow; the last bits break ties. */

@@ -9,7 +9,7 @@ import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 
-/** The values that a filter can compute itself: columns, literals, and casts that cannot fail. */
+/** The values that a filter can compute itself: columns, literals, and casts that cannot fail and keep the order. */
 final class Operands {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
 

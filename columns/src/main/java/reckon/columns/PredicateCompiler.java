@@ -1,11 +1,7 @@
 package reckon.columns;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import reckon.columns.Vector.Longs;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -19,8 +15,6 @@ import reckon.plan.Type;
 final class PredicateCompiler {
     /** Up to this many candidates of an IN are compared in turn, and more are hashed. */
     private static final int MAX_COMPARED_CANDIDATES = 4;
-
-    private static final Pattern PLAIN_LIKE = Pattern.compile("(%?)([^%_\\\\]*)(%?)");
 
     private final List<Column> layout;
 
@@ -102,10 +96,7 @@ final class PredicateCompiler {
         if (constants.size() < in.candidates().size()
                 || constants.size() <= MAX_COMPARED_CANDIDATES
                 || in.reads().isEmpty()) {
-            List<Expr> equalities = in.candidates().stream()
-                    .<Expr>map(candidate -> new Expr.Compare(Comparison.EQUAL, in.input(), candidate))
-                    .toList();
-            return combine(equalities, wanted, !wanted);
+            return combine(equalities(in), wanted, !wanted);
         }
         KeyTable table = new KeyTable(Batches.concatenate(constants));
         return side(in.input()).map(side -> batch -> {
@@ -113,6 +104,12 @@ final class PredicateCompiler {
             byte[] found = Masks.found(table.find(new Batch(batch.rows(), List.of(values))));
             return Masks.atNulls(values, false, Masks.wanting(wanted, found));
         });
+    }
+
+    static List<Expr> equalities(Expr.In in) {
+        return in.candidates().stream()
+                .<Expr>map(candidate -> new Expr.Compare(Comparison.EQUAL, in.input(), candidate))
+                .toList();
     }
 
     private Optional<Mask> match(Expr.Call call, boolean wanted) {
@@ -125,9 +122,9 @@ final class PredicateCompiler {
         }
         Expr input = arguments.getFirst();
         return switch (call.function()) {
-            case "prefix", "starts_with", "^@" -> holding(input, text, true, false, wanted);
-            case "suffix", "ends_with" -> holding(input, text, false, true, wanted);
-            case "contains" -> holding(input, text, false, false, wanted);
+            case "prefix", "starts_with", "^@" -> holding(input, List.of(text, ""), wanted);
+            case "suffix", "ends_with" -> holding(input, List.of("", text), wanted);
+            case "contains" -> holding(input, List.of("", text, ""), wanted);
             case "~~" -> like(input, text, wanted);
             case "!~~" -> like(input, text, !wanted);
             default -> Optional.empty();
@@ -135,23 +132,20 @@ final class PredicateCompiler {
     }
 
     private Optional<Mask> like(Expr input, String pattern, boolean wanted) {
-        Matcher parts = PLAIN_LIKE.matcher(pattern);
-        return parts.matches()
-                ? holding(
-                        input,
-                        parts.group(2),
-                        parts.group(1).isEmpty(),
-                        parts.group(3).isEmpty(),
-                        wanted)
-                : Optional.empty();
+        if (pattern.contains("_") || pattern.contains("\\")) {
+            return Optional.empty();
+        }
+        List<String> parts = List.of(pattern.split("%", -1));
+        return parts.size() == 1
+                ? compare(new Expr.Compare(Comparison.EQUAL, input, new Expr.Literal(Type.VARCHAR, pattern)), wanted)
+                : holding(input, parts, wanted);
     }
 
-    private Optional<Mask> holding(Expr input, String text, boolean atStart, boolean atEnd, boolean wanted) {
-        byte[] part = text.getBytes(UTF_8);
+    private Optional<Mask> holding(Expr input, List<String> parts, boolean wanted) {
+        TextPattern pattern = new TextPattern(parts);
         return Operands.compile(input, layout).map(operand -> batch -> {
             Vector.Bytes strings = Vectors.plain(operand.apply(batch), batch.rows());
-            byte[] mask = Masks.holding(strings, batch.rows(), part, atStart, atEnd);
-            return Masks.atNulls(strings, false, Masks.wanting(wanted, mask));
+            return Masks.atNulls(strings, false, Masks.wanting(wanted, pattern.matches(strings, batch.rows())));
         });
     }
 

@@ -13,4 +13,13 @@ public interface RowFilter {
      * @param batch has exactly {@link #columns}
      */
     int select(Batch batch, int[] selected);
+
+    /**
+     * False only if no row can pass whose values are NULL or within the bounds.
+     *
+     * @param bounds two rows of {@link #columns}: the least value of each, then the greatest
+     */
+    default boolean mayPass(Batch bounds) {
+        return true;
+    }
 }

@@ -2,6 +2,7 @@ package reckon.columns;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 
@@ -12,7 +13,9 @@ public final class RowFilters {
     /** Empty when any part of the predicate is beyond it; its conjuncts may still compile one by one. */
     public static Optional<RowFilter> compile(Expr predicate) {
         List<Column> columns = List.copyOf(predicate.reads());
-        return new PredicateCompiler(columns).compile(predicate, true).map(mask -> new Compiled(columns, mask));
+        return new PredicateCompiler(columns)
+                .compile(predicate, true)
+                .map(mask -> new Compiled(columns, mask, new BoundsTests(columns).compile(predicate)));
     }
 
     /** The passing rows, of which there may be none, of a batch that has the layout's columns. */
@@ -22,7 +25,12 @@ public final class RowFilters {
         return Batches.keep(batch, selected, count);
     }
 
-    private record Compiled(List<Column> columns, Mask mask) implements RowFilter {
+    private record Compiled(List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
+        @Override
+        public boolean mayPass(Batch bounds) {
+            return boundsTest.test(bounds);
+        }
+
         @Override
         public int select(Batch batch, int[] selected) {
             byte[] passes = mask.of(batch);

@@ -92,7 +92,8 @@ class RowFiltersTest {
                 check(table, new Expr.Not(Expr.call(function, Type.BOOLEAN, column(table, 1), text(part))));
             }
         }
-        for (String pattern : List.of("", "%", "%%", "a", "a%", "%b", "%c%")) {
+        for (String pattern : List.of(
+                "", "%", "%%", "a", "a%", "%b", "%c%", "a%a", "a%b", "%a%b%", "%b%a%", "a%c%%g", "%é%", "%a%a%")) {
             check(table, Expr.call("~~", Type.BOOLEAN, column(table, 1), text(pattern)));
             check(table, Expr.call("!~~", Type.BOOLEAN, column(table, 1), text(pattern)));
         }

@@ -45,6 +45,11 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
             public int select(Batch batch, int[] selected) {
                 return filter.select(batch, selected);
             }
+
+            @Override
+            public boolean mayPass(Batch bounds) {
+                return filter.mayPass(bounds);
+            }
         };
     }
 

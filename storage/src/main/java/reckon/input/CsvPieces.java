@@ -35,7 +35,7 @@ final class CsvPieces implements Pieces {
     }
 
     @Override
-    public FileRows rows(Split split, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
+    public FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries) {
         if (pin.file().rows() == 0) {
             return new QueryRows(() -> Batches.stream(List.of()));
         }

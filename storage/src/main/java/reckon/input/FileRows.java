@@ -10,6 +10,11 @@ interface FileRows extends AutoCloseable {
     /** A wanted column at some ascending rows of the window. Each is read at most once a window. */
     Vector read(int column, int[] rows, int count);
 
+    /** The rows that are in no window, since their bounds show that none of them is wanted. */
+    default long skippedRows() {
+        return 0;
+    }
+
     @Override
     default void close() {}
 }

@@ -3,6 +3,7 @@ package reckon.input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
@@ -22,8 +23,8 @@ final class OpenSplit implements FileRows {
     private final @Nullable String[] constantSql;
     private final @Nullable Vector[] constants;
 
-    OpenSplit(Store store, Pin pin, Split split, List<Column> columns, Workspace workspace, Queries queries) {
-        this.columns = columns;
+    OpenSplit(Store store, Pin pin, Split split, Selection selection, Workspace workspace, Queries queries) {
+        this.columns = selection.columns();
         this.queries = queries;
         storedIndexes = new int[columns.size()];
         constantSql = new String[columns.size()];
@@ -41,7 +42,11 @@ final class OpenSplit implements FileRows {
         }
         file = store.open(pin.entry());
         try {
-            stored = Pieces.of(pin, file).rows(split, wanted, workspace, queries);
+            PieceTest test = bounds -> pin.file().rows() == 0
+                    || selection.mayPass(column -> constantSql[column] == null
+                            ? bounds.apply(storedIndexes[column])
+                            : Optional.of(constant(column, 2)));
+            stored = Pieces.of(pin, file).rows(split, wanted, test, workspace, queries);
         } catch (RuntimeException e) {
             file.close();
             throw e;
@@ -55,14 +60,19 @@ final class OpenSplit implements FileRows {
 
     @Override
     public Vector read(int column, int[] rows, int count) {
-        String sql = constantSql[column];
-        if (sql == null) {
-            return stored.read(storedIndexes[column], rows, count);
-        }
+        return constantSql[column] == null ? stored.read(storedIndexes[column], rows, count) : constant(column, count);
+    }
+
+    @Override
+    public long skippedRows() {
+        return stored.skippedRows();
+    }
+
+    private Vector constant(int column, int count) {
         Vector constant = constants[column];
         if (constant == null) {
-            try (BatchStream value =
-                    queries.query("SELECT " + sql, List.of(columns.get(column).type()))) {
+            try (BatchStream value = queries.query(
+                    "SELECT " + constantSql[column], List.of(columns.get(column).type()))) {
                 constant = Objects.requireNonNull(value.next()).vector(0);
             }
             constants[column] = constant;

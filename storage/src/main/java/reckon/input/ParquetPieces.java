@@ -33,7 +33,7 @@ final class ParquetPieces implements Pieces {
     }
 
     @Override
-    public FileRows rows(Split split, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
+    public FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries) {
         int first = Math.min(split.firstPiece(), footer.groupCount());
         int end = Math.min(split.endPiece(), footer.groupCount());
         List<RowGroup> groups = footer.groups().subList(first, end);
@@ -41,7 +41,7 @@ final class ParquetPieces implements Pieces {
                 .map(column -> footer.columns().get(column.position()))
                 .toList();
         if (isOurs(groups, wanted)) {
-            return new ParquetRows(file, groups, columns, workspace);
+            return new ParquetRows(file, groups, columns, test, workspace);
         }
         return new QueryRows(() -> queries.query(
                 "SELECT " + Sql.commas(wanted, this::cast) + " FROM " + table(first, end, columns),

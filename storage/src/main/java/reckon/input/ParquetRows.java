@@ -15,19 +15,27 @@ final class ParquetRows implements FileRows {
     private static final long MAX_WINDOW_STORED_BYTES = 16 << 20;
 
     private final OpenFile file;
-    private final List<RowGroup> groups;
+    private final List<RowGroup> groups = new ArrayList<>();
     private final List<ParquetColumn> columns;
     private final Workspace workspace;
     private final List<ColumnReader> readers = new ArrayList<>();
+    private long skippedRows;
     private int nextGroup;
     private long groupRows;
     private long maxWindowRows;
     private long firstRow;
     private long endRow;
 
-    ParquetRows(OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, Workspace workspace) {
+    ParquetRows(
+            OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, PieceTest test, Workspace workspace) {
         this.file = file;
-        this.groups = groups;
+        for (RowGroup group : groups) {
+            if (test.mayPass(column -> group.bounds(columns.get(column)))) {
+                this.groups.add(group);
+            } else {
+                skippedRows += group.rows();
+            }
+        }
         this.columns = columns;
         this.workspace = workspace;
         expect(0);
@@ -53,6 +61,11 @@ final class ParquetRows implements FileRows {
         firstRow = endRow;
         endRow = Math.min(groupRows, firstRow + Math.min(maxRows, maxWindowRows));
         return (int) (endRow - firstRow);
+    }
+
+    @Override
+    public long skippedRows() {
+        return skippedRows;
     }
 
     private void start(RowGroup group) {

@@ -16,7 +16,7 @@ sealed interface Pieces permits ParquetPieces, CsvPieces {
         };
     }
 
-    FileRows rows(Split split, List<StoredColumn> wanted, Workspace workspace, Queries queries);
+    FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries);
 
     /**
      * For samples: a table for DuckDB with the file's columns, and about so many rows or more from a piece on.

@@ -32,6 +32,7 @@ public final class Scanner implements BatchStream {
 
     private long inputRows;
     private long passedRows;
+    private long skippedRows;
 
     Scanner(Store store, Source source, List<Split> splits, Selection selection, Queries queries) {
         this.store = store;
@@ -63,9 +64,9 @@ public final class Scanner implements BatchStream {
         return Store.at(root, false).folders();
     }
 
-    /** The rows read so far, before any filter. */
+    /** The rows read or skipped so far, before any filter. */
     public long inputRows() {
-        return inputRows;
+        return inputRows + skippedRows;
     }
 
     @Override
@@ -101,6 +102,7 @@ public final class Scanner implements BatchStream {
         inputRows += rows;
         passedRows += batch == null ? 0 : batch.rows();
         if (rows == 0) {
+            skippedRows += split.skippedRows();
             current = null;
             split.close();
             position++;
@@ -115,7 +117,7 @@ public final class Scanner implements BatchStream {
     private OpenSplit openSplit(int index) {
         Split split = splits.get(index);
         try {
-            return new OpenSplit(store, pins.get(split.file()), split, selection.columns(), workspace, queries);
+            return new OpenSplit(store, pins.get(split.file()), split, selection, workspace, queries);
         } catch (RuntimeException e) {
             throw failure(index, e);
         }

@@ -3,6 +3,8 @@ package reckon.input;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -12,7 +14,7 @@ import reckon.columns.Vectors;
 import reckon.plan.Column;
 
 /** Applies a scan's filters to a window one after the other. Each column is read as late, and so as thinly, as it can. */
-final class Selection {
+final class Selection implements PieceTest {
     static final int MAX_WINDOW_ROWS = 1 << 17;
 
     private static final int[] ALL_ROWS = IntStream.range(0, MAX_WINDOW_ROWS).toArray();
@@ -41,6 +43,21 @@ final class Selection {
     /** What it reads, in the order in which it first does. */
     List<Column> columns() {
         return columns;
+    }
+
+    @Override
+    public boolean mayPass(IntFunction<Optional<Vector>> bounds) {
+        for (int filter = 0; filter < filters.size(); filter++) {
+            int[] inputs = filterInputs.get(filter);
+            List<Vector> known = Arrays.stream(inputs)
+                    .mapToObj(bounds)
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (known.size() == inputs.length && !filters.get(filter).mayPass(new Batch(2, known))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** The passing rows of the current window, or null if there are none. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import reckon.columns.Vector;
 
 /**
  * What a Parquet file says of itself.
@@ -28,10 +30,16 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
             }
             return ranges;
         }
+
+        /** The least and the greatest value of a column, if the footer has them. */
+        public Optional<Vector> bounds(ParquetColumn column) {
+            return Optional.ofNullable(column.flat())
+                    .flatMap(chunks.get(column.firstLeaf()).bounds()::of);
+        }
     }
 
     /** The pages of one leaf column in one row group. */
-    public record Chunk(int codec, ByteRange range) {}
+    public record Chunk(int codec, ByteRange range, Bounds bounds) {}
 
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
@@ -135,12 +143,17 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         long length = 0;
         long data = 0;
         long dictionary = 0;
+        Bounds bounds = Bounds.NONE;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
                 case 4 -> codec = thrift.integer();
                 case 7 -> length = thrift.zigzag();
                 case 9 -> data = thrift.zigzag();
                 case 11 -> dictionary = thrift.zigzag();
+                case 12 -> {
+                    bounds = new Bounds(thrift.bytes, thrift.position);
+                    thrift.skip();
+                }
                 default -> thrift.skip();
             }
         }
@@ -149,6 +162,6 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         if (start < 0 || length < 0) {
             throw new MalformedParquetException("a column has a negative offset or size");
         }
-        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)));
+        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds);
     }
 }

@@ -2,6 +2,9 @@ package reckon.parquet;
 
 /** Parquet's hybrid of repeated and bit-packed runs, unpacked only at the positions that are asked for. */
 final class Runs {
+    /** Four such values lie within one read of 64 bits, wherever in a byte they start. */
+    private static final int MOST_BITS_OF_FOUR = 14;
+
     private final ByteCursor input;
     private final int bits;
     private int runStart;
@@ -47,11 +50,31 @@ final class Runs {
         long origin = run * 8L - runStart * width;
         int end = runEnd;
         int i = from;
+        if (bits <= MOST_BITS_OF_FOUR && positions[count - 1] - positions[from] == count - 1 - from) {
+            int fours = Math.min(count - from, end - positions[from]) / 4;
+            unpackFours(origin + positions[from] * width, fours, target, offset + from);
+            i += 4 * fours;
+        }
         for (; i < count && positions[i] < end; i++) {
             long bit = origin + positions[i] * width;
             target[offset + i] = (int) ((ByteCursor.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & mask);
         }
         return i;
+    }
+
+    private void unpackFours(long firstBit, int fours, int[] target, int offset) {
+        byte[] bytes = input.bytes;
+        int width = bits;
+        int mask = (1 << width) - 1;
+        long bit = firstBit;
+        for (int at = offset; at < offset + 4 * fours; at += 4) {
+            long word = ByteCursor.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+            target[at] = (int) word & mask;
+            target[at + 1] = (int) (word >>> width) & mask;
+            target[at + 2] = (int) (word >>> (2 * width)) & mask;
+            target[at + 3] = (int) (word >>> (3 * width)) & mask;
+            bit += 4L * width;
+        }
     }
 
     private int repeat(int[] positions, int from, int count, int[] target, int offset) {

@@ -2,6 +2,8 @@ package reckon.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
+
 /**
  * Thrift's compact protocol, read field by field so that nothing is built for the fields that we pass over:
  *
@@ -48,6 +50,11 @@ final class Thrift extends ByteCursor {
     String string() {
         int length = Math.toIntExact(varint());
         return new String(bytes, take(length), length, UTF_8);
+    }
+
+    byte[] binary() {
+        int start = take(varint());
+        return Arrays.copyOfRange(bytes, start, position);
     }
 
     /** The number of elements of a list, which follow. */

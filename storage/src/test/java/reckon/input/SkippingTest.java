@@ -1,0 +1,132 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.columns.Batch;
+import reckon.columns.RowFilter;
+import reckon.columns.RowFilters;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Source;
+import reckon.plan.Type;
+import reckon.sql.SqlWriter;
+
+/** Row groups whose bounds rule out a filter are not read, and the result is that of stock DuckDB. */
+class SkippingTest extends InputFixture {
+    private static final int GROUP = 2048;
+    private static final int ROWS = 4 * GROUP;
+
+    /** Each value is that of the first row of the third group. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
+            i - 5000                                   ; -904
+            CAST(i - 5000 AS SMALLINT)                 ; -904
+            CAST(i - 5000 AS DECIMAL(12,2))            ; -904
+            DATE '1960-01-01' + CAST(i AS INTEGER)     ; 1971-03-20
+            make_timestamp_ms(1000 * i)                ; 1970-01-01 01:08:16
+            make_timestamp_ms(1000 * i)::TIMESTAMP_MS  ; 1970-01-01 01:08:16
+            if(i < 4096, 'a', 'é') || (10000 + i)      ; é14096
+            """)
+    void onlyGroupsThatMayPassAreRead(String value, String middle) throws Exception {
+        Source source = write(value);
+        assertThat(testedRows(source, compare(source, Comparison.EQUAL, middle)))
+                .isEqualTo(GROUP);
+        assertThat(testedRows(source, compare(source, Comparison.LESS, middle))).isEqualTo(2 * GROUP);
+        assertThat(testedRows(source, compare(source, Comparison.LESS_OR_EQUAL, middle)))
+                .isEqualTo(3 * GROUP);
+        assertThat(testedRows(source, compare(source, Comparison.GREATER, middle)))
+                .isEqualTo(2 * GROUP);
+        assertThat(testedRows(source, compare(source, Comparison.NOT_EQUAL, middle)))
+                .isEqualTo(ROWS);
+    }
+
+    @Test
+    void listsCastsAndNullsKeepTheirRows() throws Exception {
+        Source source = write("if(i % 7 = 3, NULL, TIMESTAMP '2027-01-01' + to_minutes(i))");
+        Type date = Type.of(Type.Kind.DATE);
+        Expr day = new Expr.Cast(value(source).ref(), date, false);
+        Expr days =
+                new Expr.In(day, List.of(new Expr.Literal(date, "2027-01-01"), new Expr.Literal(date, "2027-01-06")));
+        assertThat(testedRows(source, days)).isEqualTo(2 * GROUP);
+        assertThat(testedRows(source, new Expr.Not(days))).isEqualTo(ROWS);
+        assertThat(testedRows(source, Expr.or(List.of(days, new Expr.IsNull(day)))))
+                .isEqualTo(ROWS);
+    }
+
+    @Test
+    void floatsAreAlwaysReadSinceBoundsLeaveOutNan() throws Exception {
+        Source source = write("if(i = 5, 'nan', CAST(i AS DOUBLE))");
+        assertThat(testedRows(source, compare(source, Comparison.GREATER, "8000")))
+                .isEqualTo(ROWS);
+    }
+
+    @Test
+    void aFolderNameRulesOutItsFiles() throws Exception {
+        input.copy("FROM range(3)", "t/value=1/a.parquet");
+        input.copy("FROM range(5)", "t/value=2/a.parquet");
+        Source source = input.pin("t/*/*.parquet");
+        assertThat(testedRows(source, compare(source, Comparison.EQUAL, "2"))).isEqualTo(5);
+    }
+
+    private Source write(String value) throws Exception {
+        input.copy(
+                "SELECT i, " + value + " AS value FROM range(" + ROWS + ") t(i)",
+                "a.parquet",
+                "ROW_GROUP_SIZE " + GROUP);
+        return input.pin("a.parquet");
+    }
+
+    private static Column value(Source source) {
+        return Input.columns(source, "value").getFirst();
+    }
+
+    private static Expr compare(Source source, Comparison comparison, String text) {
+        return new Expr.Compare(
+                comparison, value(source).ref(), new Expr.Literal(value(source).type(), text));
+    }
+
+    /** How many rows reach the filter. */
+    private int testedRows(Source source, Expr predicate) {
+        Counting filter = new Counting(RowFilters.compile(predicate).orElseThrow(), new ArrayList<>());
+        Scanner scanner = Scanner.open(
+                input.root.toString(),
+                source,
+                Input.wholeFiles(source),
+                Input.columns(source),
+                List.of(filter),
+                input.queries);
+        String test = SqlWriter.expression(
+                predicate.substitute(column -> new Expr.Template(List.of("value"), List.of(), column.type())), 0);
+        Input.assertSameRows(
+                Input.rows(scanner),
+                input.expected(
+                        source,
+                        "FROM (FROM " + input.stockReader(source.spec()) + ") WHERE coalesce(" + test + ", false)"));
+        assertThat(scanner.inputRows()).isEqualTo(source.rows());
+        return filter.windows().stream().mapToInt(rows -> rows).sum();
+    }
+
+    private record Counting(RowFilter filter, List<Integer> windows) implements RowFilter {
+        @Override
+        public List<Column> columns() {
+            return filter.columns();
+        }
+
+        @Override
+        public int select(Batch batch, int[] selected) {
+            windows.add(batch.rows());
+            return filter.select(batch, selected);
+        }
+
+        @Override
+        public boolean mayPass(Batch bounds) {
+            return filter.mayPass(bounds);
+        }
+    }
+}
