@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
@@ -201,6 +202,18 @@ public final class Vectors {
 
     private static List<Vector> nullFields(List<Type> types, int count) {
         return types.stream().map(type -> nulls(type, count)).toList();
+    }
+
+    /** The mask of a vector whose NULLs are the rows that pass the test. */
+    public static boolean @Nullable [] nullsWhere(int rows, IntPredicate isNull) {
+        boolean[] nulls = null;
+        for (int row = 0; row < rows; row++) {
+            if (isNull.test(row)) {
+                nulls = nulls == null ? new boolean[rows] : nulls;
+                nulls[row] = true;
+            }
+        }
+        return nulls;
     }
 
     /** Whether the type's values are {@link Wides}. */

@@ -31,6 +31,19 @@ public final class WordTable {
     }
 
     public int codeOf(Bytes strings, int row) {
+        return search(strings, row, true);
+    }
+
+    /** The code of a string that it has met, else -1. */
+    public int find(Bytes strings, int row) {
+        return search(strings, row, false);
+    }
+
+    public long sizeInBytes() {
+        return data.length + (long) Long.BYTES * hashes.length + (long) Integer.BYTES * (slots.length + offsets.length);
+    }
+
+    private int search(Bytes strings, int row, boolean adds) {
         byte[] source = strings.data();
         int from = strings.offsets()[row];
         int to = strings.offsets()[row + 1];
@@ -39,7 +52,7 @@ public final class WordTable {
         for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
             int code = slots[slot] - 1;
             if (code < 0) {
-                return add(source, from, to - from, hash);
+                return adds ? add(source, from, to - from, hash) : code;
             }
             if (hashes[code] == hash && Arrays.equals(data, offsets[code], offsets[code + 1], source, from, to)) {
                 return code;

@@ -1,18 +1,41 @@
 package reckon.task;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Vector;
 import reckon.plan.Column;
 
 /** The right side of a join, found by its keys. It never changes, so several tasks may probe it at once. */
-record JoinTable(Batch rows, List<Column> layout, KeyIndex keys) {
+record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
+    /** The least and greatest canonical value of a key column. It is all values, unless they are 64 bits and none is NULL. */
+    record Span(long least, long greatest) {
+        static Span of(Vector column, int rows) {
+            if (!(column instanceof Vector.Longs longs) || longs.nulls() != null) {
+                return new Span(Long.MIN_VALUE, Long.MAX_VALUE);
+            }
+            LongSummaryStatistics values =
+                    Arrays.stream(longs.values(), 0, rows).summaryStatistics();
+            return new Span(values.getMin(), values.getMax());
+        }
+
+        boolean meets(long from, long to) {
+            return from <= greatest && to >= least;
+        }
+    }
+
     /** About the most that building an index needs besides the rows. */
     static final long BYTES_PER_ROW = 44;
 
     static JoinTable of(Batch rows, List<Column> layout, List<Column> keys) {
-        return new JoinTable(rows, layout, KeyIndex.of(new Canonical(keys, layout).of(rows)));
+        Batch canonical = new Canonical(keys, layout).of(rows);
+        List<Span> spans = canonical.vectors().stream()
+                .map(column -> Span.of(column, rows.rows()))
+                .toList();
+        return new JoinTable(rows, layout, KeyIndex.of(canonical), spans);
     }
 
     long sizeInBytes() {

@@ -49,12 +49,16 @@ final class Joins {
         List<Column> rightKeys = join.keys().stream().map(JoinKey::right).toList();
         List<Column> leftLayout = Layouts.only(join.left().columns(), Layouts.union(wanted, leftKeys));
         List<Column> rightLayout = Layouts.only(join.right().columns(), Layouts.union(wanted, rightKeys));
-        BatchStream left = operators.open(join.left(), leftLayout);
+
         Build build = new Build(rightKeys, rightLayout, operators.open(join.right(), rightLayout));
         Sharing sharing = task.sharing();
         Optional<JoinTable> table = sharing.findOrBuild(
                 sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout), build, JoinTable::sizeInBytes);
         if (table.isPresent()) {
+            boolean dropsUnmatched = join.kind() == Rel.JoinKind.INNER || join.kind() == Rel.JoinKind.SEMI;
+            BatchStream left = dropsUnmatched && !leftKeys.isEmpty()
+                    ? operators.openThinned(join.left(), new JoinFilter(leftKeys, table.get()), leftLayout)
+                    : operators.open(join.left(), leftLayout);
             return Streams.atEnd(new HashJoin(join, table.get(), left, leftLayout, wanted), build.share::release);
         }
         Rel narrow = new Rel.Join(
@@ -64,7 +68,7 @@ final class Joins {
                 join.keys(),
                 join.condition(),
                 join.mark());
-        return sql.runAlone(narrow, List.of(left, build.allRows()), wanted);
+        return sql.runAlone(narrow, List.of(operators.open(join.left(), leftLayout), build.allRows()), wanted);
     }
 
     /** Reads the right side into a table, if it fits. */

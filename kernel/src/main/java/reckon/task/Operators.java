@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
+import reckon.columns.RowFilter;
 import reckon.operators.AssignRange;
 import reckon.operators.Dedup;
 import reckon.operators.Numbering;
@@ -44,6 +45,13 @@ final class Operators {
         return open(rel, rel.columns());
     }
 
+    /** It may leave out the rows that fail the filter, and does if a scan can. */
+    BatchStream openThinned(Rel rel, RowFilter filter, List<Column> wanted) {
+        return selections.reachesScan(rel)
+                ? Streams.lazy(() -> selections.open(rel, List.of(filter), wanted))
+                : open(rel, wanted);
+    }
+
     private BatchStream start(Rel rel, List<Column> wanted) {
         return switch (rel) {
             case Rel.Scan _, Rel.Filter _, Rel.Sieve _ -> selections.open(rel, List.of(), wanted);
@@ -61,7 +69,8 @@ final class Operators {
             case Rel.Sample r -> Streams.pick(Streams.map(open(r.input()), new Sample(r)::apply), r.columns(), wanted);
             case Rel.SieveBits r -> Streams.pick(summarise(r), r.columns(), wanted);
             case Rel.Opaque r -> sql.opaque(r, wanted);
-            case Rel.Values _, Rel.Aggregate _, Rel.Limit _, Rel.Unnest _ -> sql.run(rel, wanted);
+            case Rel.Aggregate r -> new Aggregates(task, this, sql).open(r, wanted);
+            case Rel.Values _, Rel.Limit _, Rel.Unnest _ -> sql.run(rel, wanted);
         };
     }
 

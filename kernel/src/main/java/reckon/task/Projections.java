@@ -2,7 +2,9 @@ package reckon.task;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import reckon.columns.Arithmetic;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
@@ -14,7 +16,7 @@ import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 
-/** Projections outside a SQL fragment: columns are passed on as they are, and only computed ones go through DuckDB. */
+/** Projections outside a SQL fragment: columns are passed on as they are, and only what Java cannot compute goes through DuckDB. */
 final class Projections {
     private Projections() {}
 
@@ -33,36 +35,74 @@ final class Projections {
     }
 
     static boolean needsDatabase(Assignment assignment) {
-        Expr value = assignment.value();
-        boolean isPlain = value instanceof Expr.Ref
-                || (value instanceof Expr.Literal literal
-                        && Literals.parse(literal).isPresent());
-        return !isPlain || !value.type().equals(assignment.column().type());
+        return inJava(assignment, List.copyOf(assignment.value().reads())).isEmpty();
+    }
+
+    private static Optional<Function<Batch, Vector>> inJava(Assignment assignment, List<Column> layout) {
+        return assignment.value().type().equals(assignment.column().type())
+                ? plain(assignment.value(), layout).or(() -> Arithmetic.compile(assignment.value(), layout))
+                : Optional.empty();
+    }
+
+    private static Optional<Function<Batch, Vector>> plain(Expr value, List<Column> layout) {
+        if (value instanceof Expr.Ref ref) {
+            int position = Batches.positions(List.of(ref.column()), layout)[0];
+            return Optional.of(batch -> batch.vector(position));
+        }
+        return value instanceof Expr.Literal literal
+                ? Literals.parse(literal).map(constant -> batch -> Vectors.repeat(constant, 0, batch.rows()))
+                : Optional.empty();
     }
 
     /** @param input has the columns that the assignments {@link Evaluator#reads} */
     static BatchStream apply(Task task, List<Assignment> assignments, BatchStream input) {
+        return assignments.stream().anyMatch(Projections::needsDatabase)
+                ? withDatabase(task, assignments, input)
+                : withoutDatabase(task, assignments, input);
+    }
+
+    /** From the first batch whose numbers are too large for {@link Arithmetic} on, DuckDB computes after all. */
+    private static BatchStream withoutDatabase(Task task, List<Assignment> assignments, BatchStream input) {
+        List<Column> layout = Evaluator.reads(assignments);
+        List<Function<Batch, Vector>> outputs = assignments.stream()
+                .map(assignment -> inJava(assignment, layout).orElseThrow())
+                .toList();
+        List<Batch> declined = new ArrayList<>();
+        BatchStream computed = () -> {
+            Batch batch = input.next();
+            try {
+                return batch == null ? null : compute(outputs, batch);
+            } catch (ArithmeticException _) {
+                declined.add(batch);
+                return null;
+            }
+        };
+        return Streams.concatenate(List.of(
+                () -> computed,
+                () -> declined.isEmpty()
+                        ? () -> null
+                        : withDatabase(task, assignments, Streams.followedBy(Batches.stream(declined), input))));
+    }
+
+    private static BatchStream withDatabase(Task task, List<Assignment> assignments, BatchStream input) {
         List<Column> layout = Evaluator.reads(assignments);
         List<Assignment> computed = new ArrayList<>();
         List<Function<Batch, Vector>> outputs = new ArrayList<>();
         for (Assignment assignment : assignments) {
-            if (needsDatabase(assignment)) {
-                int position = layout.size() + computed.size();
-                computed.add(assignment);
-                outputs.add(batch -> batch.vector(position));
-            } else if (assignment.value() instanceof Expr.Literal literal) {
-                Vector constant = Literals.parse(literal).orElseThrow();
-                outputs.add(batch -> Vectors.repeat(constant, 0, batch.rows()));
-            } else {
-                int position = Batches.positions(List.copyOf(assignment.value().reads()), layout)[0];
-                outputs.add(batch -> batch.vector(position));
-            }
+            outputs.add(plain(assignment.value(), layout)
+                    .filter(_ -> !needsDatabase(assignment))
+                    .orElseGet(() -> {
+                        int position = layout.size() + computed.size();
+                        computed.add(assignment);
+                        return batch -> batch.vector(position);
+                    }));
         }
-        BatchStream extended = computed.isEmpty() ? input : new Evaluator(task, computed, input, layout);
-        return Streams.map(
-                extended,
-                batch -> new Batch(
-                        batch.rows(),
-                        outputs.stream().map(output -> output.apply(batch)).toList()));
+        return Streams.map(new Evaluator(task, computed, input, layout), batch -> compute(outputs, batch));
+    }
+
+    private static Batch compute(List<Function<Batch, Vector>> outputs, Batch batch) {
+        return new Batch(
+                batch.rows(),
+                outputs.stream().map(output -> output.apply(batch)).toList());
     }
 }

@@ -10,6 +10,7 @@ import reckon.operators.Sieve;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
+import reckon.plan.Stage;
 
 /**
  * Collects the tests that Java can make from a chain of filters, sieves and renamings, so that the rows that pass are
@@ -38,6 +39,22 @@ record Selections(Task task, Operators operators) {
                 List<Column> layout = Layouts.union(wanted, Filters.reads(above));
                 yield Filters.apply(above, operators.open(rel, layout), layout, wanted);
             }
+        };
+    }
+
+    /** Whether a test of the operator's rows gets into a scan, and passes nothing on its way that could raise. */
+    boolean reachesScan(Rel rel) {
+        return switch (rel) {
+            case Rel.Scan _ -> true;
+            case Rel.Sieve r -> reachesScan(r.input());
+            case Rel.Filter r ->
+                reachesScan(r.input()) && Filters.of(r.predicate()).rest().isEmpty();
+            case Rel.Project r -> Projections.onlyRenames(r) && reachesScan(r.input());
+            case Rel.Read r -> {
+                Stage.Step step = task.steps().named(r.step());
+                yield task.steps().isInlined(step) && reachesScan(step.body());
+            }
+            default -> false;
         };
     }
 

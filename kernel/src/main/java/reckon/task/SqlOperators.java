@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import reckon.columns.BatchStream;
+import reckon.operators.Aggregation;
 import reckon.operators.Window;
 import reckon.plan.Column;
 import reckon.plan.Rel;
@@ -23,7 +24,8 @@ final class SqlOperators {
     /** Whether the operator is the root of a query. Filters and projections stay on the side of their input. */
     static boolean runs(Rel rel) {
         return switch (rel) {
-            case Rel.Values _, Rel.Aggregate _, Rel.Limit _, Rel.Unnest _ -> true;
+            case Rel.Values _, Rel.Limit _, Rel.Unnest _ -> true;
+            case Rel.Aggregate r -> !Aggregation.supports(r) || belongsToQuery(r.input());
             case Rel.Filter r -> runs(r.input());
             case Rel.Project r -> runs(r.input());
             case Rel.Join r -> !Joins.supports(r);

@@ -1,6 +1,7 @@
 package reckon.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.Type.BIGINT;
 import static reckon.plan.Type.BOOLEAN;
 import static reckon.plan.Type.DOUBLE;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import reckon.columns.Arithmetic;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -153,12 +155,85 @@ class OperatorsTest {
     }
 
     @Test
+    void aggregatesWhoseGroupsFitWhollyPartlyOrNotAtAll() {
+        Type money = Type.decimal(12, 2);
+        Rel rows = plans.generate(
+                30_000,
+                "nullif(i * 7 % 9001 - 1, 3), [NULL, '', 'é', 'key ' || i % 700][i % 4 + 1], (i % 3 - 1) * (1::HUGEINT << 80),"
+                        + " if(i % 5 = 0, NULL, (i % 11 - 5) * 1844674407370955161), if(i % 4 = 1, NULL, (i % 1000 - 400) * 0.01)",
+                BIGINT,
+                VARCHAR,
+                Type.HUGEINT,
+                BIGINT,
+                money);
+        List<AggregateCall> calls = List.of(
+                AggregateCall.of(plans.column(BIGINT), "count_star"),
+                AggregateCall.of(plans.column(BIGINT), "count", at(rows, 1).ref()),
+                AggregateCall.of(plans.column(Type.HUGEINT), "sum", at(rows, 2).ref()),
+                AggregateCall.of(plans.column(Type.HUGEINT), "sum", at(rows, 3).ref()),
+                AggregateCall.of(
+                        plans.column(Type.decimal(38, 2)), "sum", at(rows, 4).ref()),
+                AggregateCall.of(plans.column(BIGINT), "min", at(rows, 3).ref()),
+                AggregateCall.of(plans.column(money), "max", at(rows, 4).ref()));
+        for (List<Column> keys : List.of(List.<Column>of(), List.of(at(rows, 0)), List.of(at(rows, 1), at(rows, 2)))) {
+            Rel.Aggregate aggregate = new Rel.Aggregate(rows, keys, calls);
+            assertThat(SqlOperators.runs(aggregate)).isFalse();
+            check(asText(aggregate));
+            check(asText(new Rel.Aggregate(new Rel.Filter(rows, Expr.Literal.FALSE), keys, calls)));
+        }
+        check(new Rel.Aggregate(rows, List.of(at(rows, 1), at(rows, 0)), List.of()));
+    }
+
+    @Test
+    void aSumBeyond128BitsFails() {
+        Rel rows = plans.generate(3, "1::HUGEINT << 126", Type.HUGEINT);
+        AggregateCall sum =
+                AggregateCall.of(plans.column(Type.HUGEINT), "sum", at(rows, 0).ref());
+        assertThatThrownBy(() -> run(new Rel.Aggregate(rows, List.of(), List.of(sum))))
+                .hasMessageContaining("Overflow");
+    }
+
+    @Test
+    void arithmeticIsExactBeyond64BitsAndFailsBeyondItsType() {
+        Type wide = Type.decimal(28, 2);
+        Rel rows = plans.generate(
+                9000, "nullif(i - 20, 3) * 0.25, if(i < 8000, i, i * 1000000000000)", Type.decimal(12, 2), BIGINT);
+        Expr price = new Expr.Cast(at(rows, 0).ref(), wide, false);
+        Expr product = Expr.call(
+                "*", Type.decimal(38, 4), price, new Expr.Cast(at(rows, 1).ref(), wide, false));
+        Expr difference = Expr.call(
+                "-",
+                Type.decimal(13, 2),
+                new Expr.Literal(Type.decimal(12, 2), "1"),
+                at(rows, 0).ref());
+        for (Expr value :
+                List.of(product, difference, Expr.call("+", BIGINT, at(rows, 1).ref(), Expr.bigint(-7)))) {
+            assertThat(Arithmetic.compile(value, rows.columns())).isPresent();
+            check(plans.extend(rows, value));
+        }
+        Expr square = Expr.call("*", BIGINT, at(rows, 1).ref(), at(rows, 1).ref());
+        assertThatThrownBy(() -> run(plans.extend(rows, square))).hasMessageContaining("Overflow in multiplication");
+        Expr narrow = new Expr.Cast(at(rows, 0).ref(), Type.decimal(5, 2), false);
+        assertThatThrownBy(() -> run(plans.extend(rows, narrow))).hasMessageContaining("out of range");
+    }
+
+    @Test
     void anOpaqueQueryReadsItsTableSortedAndTwice() {
         Rel table = plans.generate(4, "(i * 3 + 2) % 4", BIGINT);
         String name = "\"" + at(table, 0).name() + "\"";
         String sql = "SELECT string_agg(" + name + ", '') || (SELECT max(" + name + ") FROM t) FROM t";
         assertThat(run(new Rel.Opaque(sql, List.of("t"), List.of(table), List.of(plans.column(VARCHAR)), false, "")))
                 .containsExactly("01233");
+    }
+
+    /** Parquet would hold a HUGEINT as a DOUBLE. */
+    private Rel asText(Rel rel) {
+        return new Rel.Project(
+                rel,
+                rel.columns().stream()
+                        .map(column ->
+                                new Assignment(plans.column(VARCHAR), new Expr.Cast(column.ref(), VARCHAR, false)))
+                        .toList());
     }
 
     private Rel keyed(int rows, int keys) {
