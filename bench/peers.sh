@@ -23,12 +23,8 @@ comet='comet-spark-spark4.1_2.13'
 comet_version=1.2.0
 comet_jar=$folder/$comet-$comet_version.jar
 
-install_peers() {
-  [[ -x $folder/env/bin/python ]] ||
-    micromamba create -y -q -p "$folder/env" -c conda-forge python=3.12 pyspark=4.1.2 python-duckdb=1.5.1 openjdk=17
-  [[ -f $comet_jar ]] ||
-    (cd "$folder" && mvn -q -B dependency:copy -DoutputDirectory=. "-Dartifact=org.apache.datafusion:$comet:$comet_version")
-}
+# shellcheck source=bench/install.sh
+source "$bench/install.sh"
 
 time_peer() {
   local script=$1 out run
@@ -56,8 +52,8 @@ time_engine() {
   esac
 }
 
-mkdir -p "$folder"
-install_peers
+install_engines "$folder"
+[[ -f $comet_jar ]] || fetch_jar "org.apache.datafusion:$comet:$comet_version" "$folder"
 echo "The $night night: $EVENTS events, seed $SEED, $CORES cores"
 for ((round = 1; round <= ROUNDS; round++)); do
   for engine in ${ENGINES:-$engines}; do
