@@ -18,6 +18,8 @@ final class Faults {
     private static final long SHUN_MILLIS = 10_000;
     private static final long RETRY_MILLIS = 100;
     private static final long FULL_MILLIS = 30_000;
+    private static final long REPRIEVE_MILLIS = 500;
+    private static final int MOST_REPRIEVES = 2;
 
     private record Retry(Task task, long atMillis) {}
 
@@ -27,10 +29,15 @@ final class Faults {
     private final List<Retry> retries = new ArrayList<>();
     private Set<String> announced = Set.of();
     private String diskFullCause = "";
+    /** When some worker last counted as having room. */
+    private long roomMillis;
+
+    private int reprieves;
 
     Faults(Run run, Lineage lineage) {
         this.run = run;
         this.lineage = lineage;
+        this.roomMillis = run.now;
     }
 
     void failed(Attempt attempt, Report.Failed failure) {
@@ -160,12 +167,7 @@ final class Faults {
                 pardon(member);
             }
         }
-        long full = shunned.stream()
-                .filter(member -> member.alive && run.share(member).full)
-                .count();
-        if (full > 0 && full == run.members.aliveCount()) {
-            run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
-        }
+        watchDisks();
         // Once a tick, so that all the workers of a machine make one announcement.
         if (!announced.equals(run.avoided)) {
             announced = new TreeSet<>(run.avoided);
@@ -173,9 +175,29 @@ final class Faults {
         }
     }
 
+    /**
+     * Disks that were full at different times need not be full now, and a task that failed has freed what it wrote. So
+     * all are tried again after a pause before the run is given up.
+     */
+    private void watchDisks() {
+        List<Member> full = shunned.stream()
+                .filter(member -> member.alive && run.share(member).full)
+                .toList();
+        if (full.isEmpty() || full.size() < run.members.aliveCount()) {
+            roomMillis = run.now;
+        } else if (reprieves == MOST_REPRIEVES) {
+            run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
+        } else if (run.now - roomMillis >= REPRIEVE_MILLIS) {
+            reprieves++;
+            roomMillis = run.now;
+            full.forEach(this::pardon);
+        }
+    }
+
     private void pardon(Member member) {
         Run.Share share = run.share(member);
         shunned.remove(member);
+        share.shunnedUntilMillis = -1;
         share.unreachable = false;
         share.full = false;
         share.pardons++;

@@ -38,7 +38,9 @@ final class Simulation {
     BiConsumer<SimulatedWorker, Job> onFinish = (_, _) -> {};
     Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
     double rejectedShare;
-    /** A client submits its key again after the failure of a run that was admitted before this time. */
+    /** How often a client submits a failed key again. */
+    int resubmissions;
+    /** A client gives up at the failure of a run that was admitted from this time on. */
     long forgivingUntilMillis;
 
     /** A real clock, for an experiment that measures what the scheduler's own code costs. */
@@ -106,7 +108,7 @@ final class Simulation {
         boolean hasFailed = run != null && run.state() == Run.State.FAILED;
         if (run != null && hasFailed && !run.id().equals(failedRunId)) {
             submission.failures.add(run.result().error());
-            if (run.admittedAtMillis() >= forgivingUntilMillis) {
+            if (submission.failures.size() > resubmissions || run.admittedAtMillis() >= forgivingUntilMillis) {
                 undecided--;
                 return;
             }

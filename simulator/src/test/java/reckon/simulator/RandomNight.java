@@ -30,8 +30,12 @@ final class RandomNight {
         faults = new Faults(simulation);
     }
 
-    /** Throws if a promise is broken, if a run admitted after the faults fails, or if a key is not published soon. */
+    /**
+     * Throws if a promise is broken, if a key fails more than three times, if a run admitted after the faults fails, or
+     * if a key is not published soon.
+     */
     RandomNight run() {
+        simulation.resubmissions = 3;
         simulation.forgivingUntilMillis =
                 simulation.events.millis() + (long) (1000 * (STORM_SECONDS + LONGEST_FAULT_SECONDS));
         simulation.rejectedShare = random.nextBoolean() ? 0 : 0.2;

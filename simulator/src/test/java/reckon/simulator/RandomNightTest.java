@@ -28,6 +28,14 @@ class RandomNightTest {
         }
     }
 
+    /** On these nights the disk of the only machine is full for a moment, three or four times. */
+    @Test
+    void aDiskThatKeepsFillingDoesNotWearOutTheClient() {
+        for (long seed : new long[] {2880, 3848}) {
+            assertThat(new RandomNight(seed).run().submissions).allMatch(run -> run.failures.size() <= 1);
+        }
+    }
+
     @Test
     void aSeedReplaysItsNight() {
         for (long seed = 0; seed < 10; seed++) {

@@ -183,6 +183,16 @@ class RecoveryTest {
     }
 
     @Test
+    void disksThatAreAllFullForAMomentDoNotFailTheRun() {
+        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
+                .at(1, s -> s.simulation.machines.forEach(machine -> s.faults.fillDisk(machine, 0.6)))
+                .run();
+        assertThat(night.run.failures).isEmpty();
+        assertThat(night.timeline()).anyMatch(attempt -> attempt.note().contains("No space left"));
+        assertThat(night.seconds()).isLessThan(6);
+    }
+
+    @Test
     void whenAllDisksAreFullTheRunFailsPromptlyByName() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
                 .at(1, s -> s.simulation.machines.forEach(machine -> s.faults.fillDisk(machine, Faults.FOR_GOOD)))
