@@ -8,5 +8,8 @@ final class Limits {
     static final int EXPRESSION_DEPTH = 200;
     static final int OPERATOR_DEPTH = 200;
 
+    /** A path or an option is any constant expression, and the coordinator computes it. */
+    static final int CONSTANT_SECONDS = 30;
+
     private Limits() {}
 }

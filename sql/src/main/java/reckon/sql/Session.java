@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +22,12 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}. */
-record Session(Connection connection) implements AutoCloseable {
+/**
+ * Asks a DuckDB database about SQL. What it rejects becomes a {@link Refusal}.
+ *
+ * @param querySeconds how long a query for values may run; 0 for as long as it takes
+ */
+record Session(Connection connection, int querySeconds) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
     /** Opening a database takes longer than binding a small pipeline, and several may be bound at once. */
     private static final Queue<Connection> IDLE = new ArrayBlockingQueue<>(8);
@@ -35,6 +40,10 @@ record Session(Connection connection) implements AutoCloseable {
                             .build())
                     .build())
             .build();
+
+    Session(Connection connection) {
+        this(connection, 0);
+    }
 
     /**
      * Does the work on a new connection to an empty database that can touch no file. The work must create only
@@ -49,7 +58,7 @@ record Session(Connection connection) implements AutoCloseable {
                     : Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""));
             boolean kept = false;
             try (Session session =
-                    new Session(database.unwrap(DuckDBConnection.class).duplicate())) {
+                    new Session(database.unwrap(DuckDBConnection.class).duplicate(), Limits.CONSTANT_SECONDS)) {
                 session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
                 T result = work.apply(session);
                 kept = IDLE.offer(database);
@@ -80,6 +89,7 @@ record Session(Connection connection) implements AutoCloseable {
     /** The first column of every row, as text. */
     List<@Nullable String> column(String sql) {
         try (Statement statement = connection.createStatement()) {
+            statement.setQueryTimeout(querySeconds);
             List<@Nullable String> values = new ArrayList<>();
             try (ResultSet rows = statement.executeQuery(sql)) {
                 while (rows.next()) {
@@ -87,6 +97,8 @@ record Session(Connection connection) implements AutoCloseable {
                 }
             }
             return values;
+        } catch (SQLTimeoutException _) {
+            throw new Refusal("computing a constant takes more than " + querySeconds + " s");
         } catch (SQLException e) {
             throw refusal(e);
         }

@@ -1,0 +1,27 @@
+package reckon.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class SessionTest {
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aConstantThatTakesTooLongIsRefused() throws SQLException {
+        try (Session session = new Session(Databases.open(), 1)) {
+            assertThatThrownBy(() -> session.evaluate("SELECT max(hash(i)) FROM range(1000000000000000) t(i)"))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessage("computing a constant takes more than 1 s");
+            assertThat(session.evaluate("1 + 1")).isEqualTo("2");
+        }
+    }
+
+    @Test
+    void theBindersQueriesHaveADeadline() {
+        assertThat(Session.<Integer>withEmptyDatabase("UTC", Session::querySeconds))
+                .isPositive();
+    }
+}
