@@ -20,12 +20,8 @@ final class Errors {
             return new ReckonException(kind, cause.lines().findFirst().orElseThrow());
         }
         if (cause.startsWith("IO Error")) {
-            return new ReckonException(isDiskFull(cause) ? Kind.DISK_FULL : Kind.TRANSIENT, cause);
+            return new ReckonException(ReckonException.kindOfIoError(cause), cause);
         }
         return new ReckonException(cause.startsWith("INTERRUPT Error") ? Kind.TRANSIENT : Kind.DATA, cause);
-    }
-
-    private static boolean isDiskFull(String cause) {
-        return cause.contains("No space left on device") || cause.contains("Disk quota exceeded");
     }
 }

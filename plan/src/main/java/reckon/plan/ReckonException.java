@@ -33,8 +33,15 @@ public final class ReckonException extends RuntimeException {
 
     /** @param what completes "Cannot ..." */
     public static ReckonException of(String what, IOException cause) {
-        boolean full = String.valueOf(cause.getMessage()).contains("No space left");
-        return new ReckonException(full ? Kind.DISK_FULL : Kind.TRANSIENT, "Cannot " + what + ": " + cause, cause);
+        return new ReckonException(
+                kindOfIoError(String.valueOf(cause.getMessage())), "Cannot " + what + ": " + cause, cause);
+    }
+
+    /** Java and DuckDB both pass on only the operating system's words. */
+    public static Kind kindOfIoError(String message) {
+        return message.contains("No space left") || message.contains("Disk quota exceeded")
+                ? Kind.DISK_FULL
+                : Kind.TRANSIENT;
     }
 
     public Kind kind() {
