@@ -135,6 +135,7 @@ final class Membership {
         aliveCount--;
 
         onMachine(member.info.machine()).remove(member);
+        machines.remove(member.info.machine(), List.of());
     }
 
     void lose(Member member, String cause, long now) {
