@@ -58,7 +58,7 @@ public final class LocalExecution implements AutoCloseable {
             StagePlan plan, Path input, Path out, String timeZone, SortedMap<String, Long> series) {
         Path home = scratch.resolve("output");
         String warehouse = home.resolve("warehouse").toString();
-        RunSettings settings = new RunSettings("local-" + runs++, input.toString(), warehouse, timeZone, series);
+        RunSettings settings = new RunSettings("local-" + runs++, input.toString(), warehouse, timeZone, series, 0);
         try {
             List<FinishedTask> finished = new ArrayList<>();
             MemoryExchange exchange = new MemoryExchange(plan);

@@ -31,7 +31,7 @@ final class WarmUp {
         Slot slot = new Slot(folder, memory.duckBytesPerSlot());
         String input = slot.scratch().toString();
         RunSettings settings =
-                new RunSettings("warm-up", input, folder.resolve("warehouse").toString(), "UTC", new TreeMap<>());
+                new RunSettings("warm-up", input, folder.resolve("warehouse").toString(), "UTC", new TreeMap<>(), 0);
         try {
             StagePlan plan = new WarmUpPlan(write(folder, settings)).plan();
             for (int round = 0; round < ROUNDS; round++) {

@@ -256,7 +256,7 @@ class KernelTest {
         try (Kernel kernel = new Kernel(folder.resolve("scratch"), 1, MEMORY)) {
             kernel.run(
                     plan,
-                    new RunSettings("run", folder.toString(), warehouse, "UTC", new TreeMap<>()),
+                    new RunSettings("run", folder.toString(), warehouse, "UTC", new TreeMap<>(), 0),
                     0,
                     0,
                     "a",

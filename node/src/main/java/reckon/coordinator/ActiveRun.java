@@ -13,14 +13,15 @@ import reckon.schedule.RunRequest;
 /** One execution of a run, translated between the ledger's terms and the scheduler's. */
 record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehouse) {
     RunSettings settings() {
-        return new RunSettings(run.id(), plan.input(), warehouse, plan.timeZone(), execution.series());
+        return new RunSettings(
+                run.id(), plan.input(), warehouse, plan.timeZone(), execution.series(), execution.number());
     }
 
     RunRequest request() {
         List<RoundItem> agreed = execution.agreed().values().stream()
                 .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
                 .toList();
-        return new RunRequest(execution.number(), plan.stages(), settings(), agreed);
+        return new RunRequest(plan.stages(), settings(), agreed);
     }
 
     RunStatus.Figures figures(RunFigures work) {

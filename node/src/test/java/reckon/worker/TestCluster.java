@@ -85,7 +85,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
         String id = "run" + runs.size();
         var finish = new CompletableFuture<Finish>();
         runs.put(id, finish);
-        var request = new RunRequest(0, plan, new RunSettings(id, "in", "out", "UTC", new TreeMap<>()), List.of());
+        var request = new RunRequest(plan, new RunSettings(id, "in", "out", "UTC", new TreeMap<>(), 0), List.of());
         on(now -> scheduler.start(request, now));
         try {
             return finish.get(60, TimeUnit.SECONDS);

@@ -12,12 +12,4 @@ import java.util.SortedMap;
  * @param execution counts restarts, each of which makes the choices anew, so nothing cached may outlive one
  */
 public record RunSettings(
-        String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series, int execution) {
-    public RunSettings(String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series) {
-        this(runId, input, warehouse, timeZone, series, 0);
-    }
-
-    public RunSettings inExecution(int number) {
-        return new RunSettings(runId, input, warehouse, timeZone, series, number);
-    }
-}
+        String runId, String input, String warehouse, String timeZone, SortedMap<String, Long> series, int execution) {}

@@ -42,9 +42,8 @@ final class RunDriver {
         faults = new Faults(run, lineage);
         stragglers = new Stragglers(run, placement);
         progress = new Progress(run, lineage);
-        RunRequest request = run.request;
-        begin = new Order.Begin(
-                run.shape, new Work(request.plan(), request.settings().inExecution(request.execution())).encode());
+
+        begin = new Order.Begin(run.shape, new Work(run.request.plan(), run.request.settings()).encode());
         begunMillis = run.now;
         movedMillis = run.now;
     }

@@ -7,16 +7,20 @@ import reckon.plan.StagePlan;
 /**
  * A run to start, or to take over from an earlier leader.
  *
- * @param execution counts the run's restarts; nothing of another execution is used
  * @param agreed the items that the ledger has accepted for this execution
  */
-public record RunRequest(int execution, StagePlan plan, RunSettings settings, List<RoundItem> agreed) {
+public record RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> agreed) {
     public String runId() {
         return settings.runId();
     }
 
+    /** Counts the run's restarts; nothing of another execution is used. */
+    int execution() {
+        return settings.execution();
+    }
+
     /** The name by which workers know it. */
     String name() {
-        return runId() + "." + execution;
+        return runId() + "." + execution();
     }
 }

@@ -122,9 +122,9 @@ final class SimulatedCoordinator extends Node {
             List<RoundItem> agreed = execution.agreed().values().stream()
                     .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
                     .toList();
-            var settings = new RunSettings(run.id(), "", "", "UTC", execution.series());
+            var settings = new RunSettings(run.id(), "", "", "UTC", execution.series(), execution.number());
             started.add(run.id());
-            var request = new RunRequest(execution.number(), submission.tasks.plan, settings, agreed);
+            var request = new RunRequest(submission.tasks.plan, settings, agreed);
             schedule(own -> own.start(request, events.millis()));
         }
 
