@@ -1,30 +1,30 @@
 package reckon.worker;
 
-import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Work;
 import reckon.task.Kernel;
 
-/** Executes tasks in the kernel, which it warms up in the background. */
+/** Executes tasks in the kernel, which it warms up in the background until the first one arrives. */
 final class KernelRunner implements TaskRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(KernelRunner.class);
+
     private final Kernel kernel;
-    private final CompletableFuture<Void> warmUp;
 
     KernelRunner(Kernel kernel) {
         this.kernel = kernel;
-        warmUp = CompletableFuture.runAsync(
-                kernel::warmUp,
-                action -> Thread.ofPlatform()
-                        .name("warm-up")
-                        .stackSize(Kernel.STACK_BYTES)
-                        .daemon()
-                        .start(action));
+        Thread.ofPlatform()
+                .name("warm-up")
+                .stackSize(Kernel.STACK_BYTES)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> LOG.warn("The warm-up failed", failure))
+                .start(kernel::warmUp);
     }
 
     @Override
     public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
-        awaitWarmUp();
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
     }
 
@@ -35,12 +35,6 @@ final class KernelRunner implements TaskRunner {
 
     @Override
     public void close() {
-        awaitWarmUp();
         kernel.close();
-    }
-
-    /** It uses the kernel's slots. If it fails, so will the first task, which is where that gets reported. */
-    private void awaitWarmUp() {
-        warmUp.exceptionally(_ -> null).join();
     }
 }

@@ -1,0 +1,60 @@
+package reckon.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.RunSettings;
+import reckon.plan.Stage;
+import reckon.plan.StagePlan;
+import reckon.plan.TaskPorts;
+import reckon.plan.TaskReport;
+import reckon.protocol.Work;
+import reckon.task.Kernel;
+import reckon.task.MemorySplit;
+
+class KernelRunnerTest {
+    @Test
+    void aTaskDoesNotWaitForTheWarmUp(@TempDir Path dir) {
+        var stage = new Stage(0, "nothing", 1, List.of(), List.of(), 0);
+        var work = new Work(
+                new StagePlan(List.of(), List.of(stage), List.of(), List.of(), List.of()),
+                new RunSettings("run", "in", "out", "UTC", new TreeMap<>(), 0));
+        var kernel = new Kernel(dir, 1, MemorySplit.of(1L << 30, 1));
+        // The warm-up needs the kernel's lock, so it cannot end before this block does.
+        synchronized (kernel) {
+            try (var runner = new KernelRunner(kernel)) {
+                assertThat(CompletableFuture.supplyAsync(() -> runner.run(work, 0, 0, "a", new NoEdges())))
+                        .succeedsWithin(Duration.ofSeconds(30))
+                        .isEqualTo(new TaskReport(0, List.of(), List.of(), List.of()));
+            }
+        }
+    }
+
+    private record NoEdges() implements TaskPorts {
+        @Override
+        public Iterator<byte[]> receive(int edge) {
+            return Collections.emptyIterator();
+        }
+
+        @Override
+        public long receivedBytes(int edge) {
+            return 0;
+        }
+
+        @Override
+        public void send(int edge, int partition, byte[] page, int rows) {}
+
+        @Override
+        public boolean isCancelled() {
+            return false;
+        }
+    }
+}
