@@ -28,14 +28,17 @@ The last two show the digests doing their job: the run fails, and nothing wrong 
 
 Random plans of 2 to 8 stages on 1 to 39 machines, with up to 11 faults in 8 s: kills, destroyed machines, pauses, cuts,
 rotten and full disks, failing tasks, and dropped, repeated, truncated and flipped messages. A client submits a failed
-key again only if its run was admitted before the faults stopped.
+key again at most three times, and only if its run was admitted before the faults stopped.
 
-They fired 58,654 faults. No promise was broken, all 20,065 keys were published, the slowest in under 64 s, and 303 runs
-started again for a lost choice. 267 runs failed loudly first: 265 for full disks, and 2 whose durable blocks could reach
-no other machine.
+They fired 58,648 faults. No promise was broken, all 20,065 keys were published, the slowest in under 64 s, and 307 runs
+started again for a lost choice. Three runs failed loudly first: one for a full disk, and two whose durable blocks could
+reach no other machine.
 
-At first the client gave up after three resubmissions. Seeds 2880 and 3848 used those up while the disk of their only
-machine kept filling, which showed nothing about the product. The present rule forgives no failure after the faults.
+Seeds 2880 and 3848 once used up the three resubmissions while the disk of their only machine filled three or four times,
+for 0.2 s each. Our first guess was that this showed nothing about the product, and the bound was lifted for the length
+of the storm. That was wrong. A worker counted as full for 30 s, and the run failed as soon as all did, without a second
+look at any disk. With the bound back, all are tried twice more, 0.5 s apart (d3ee67c). Runs that failed for full disks
+fell from 265 to 1, and disks that stay full still fail the scripted run within 3 s of its start.
 
 "Published in the end" hid real faults, since a resubmission mends anything. Counting the causes of first failures found
 two, both mended in aa231b3:
