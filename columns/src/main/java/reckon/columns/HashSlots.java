@@ -10,6 +10,9 @@ import reckon.plan.ReckonException;
 public final class HashSlots {
     public static final int FREE = -1;
 
+    /** How many hashes to give {@link #prefetch} at a time. */
+    public static final int PREFETCHED_ROWS = 256;
+
     private static final int MAX_BITS = 30;
 
     /** Up to this size a table grows fourfold: moving its entries costs more than the spare slots do. */

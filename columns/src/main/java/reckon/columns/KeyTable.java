@@ -11,8 +11,6 @@ import reckon.columns.Vector.Longs;
 public final class KeyTable {
     public static final int NONE = HashSlots.FREE;
 
-    private static final int PREFETCHED_ROWS = 256;
-
     private final List<Vector> keys;
     private final HashSlots slots = new HashSlots();
     private final int[] following;
@@ -23,8 +21,8 @@ public final class KeyTable {
         following = new int[canonicalKeys.rows()];
         slots.reserve(following.length);
         long[] hashes = Hashes.ofRows(canonicalKeys);
-        for (int end = hashes.length; end > 0; end -= PREFETCHED_ROWS) {
-            insert(hashes, Math.max(0, end - PREFETCHED_ROWS), end);
+        for (int end = hashes.length; end > 0; end -= HashSlots.PREFETCHED_ROWS) {
+            insert(hashes, Math.max(0, end - HashSlots.PREFETCHED_ROWS), end);
         }
         unique = Arrays.stream(following).allMatch(row -> row == NONE);
     }
@@ -33,8 +31,8 @@ public final class KeyTable {
     public int[] find(Batch canonicalKeys) {
         long[] hashes = Hashes.ofRows(canonicalKeys);
         int[] found = new int[hashes.length];
-        for (int from = 0; from < found.length; from += PREFETCHED_ROWS) {
-            findByTag(hashes, from, Math.min(found.length, from + PREFETCHED_ROWS), found);
+        for (int from = 0; from < found.length; from += HashSlots.PREFETCHED_ROWS) {
+            findByTag(hashes, from, Math.min(found.length, from + HashSlots.PREFETCHED_ROWS), found);
         }
         // Checking a column at a time lets the reads of many rows overlap. A wrong row is rare, and is sought again.
         for (int column = 0; column < keys.size(); column++) {

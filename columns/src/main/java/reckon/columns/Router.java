@@ -36,13 +36,7 @@ public final class Router {
         this.task = task;
         this.ports = ports;
         this.wholeRows = new Canonical(edge.columns(), edge.columns());
-        this.keys = new Canonical(
-                switch (edge.routing()) {
-                    case Routing.Hash hash -> hash.keys();
-                    case Routing.Direct direct -> List.of(direct.partition());
-                    case Routing.Forward _, Routing.Broadcast _ -> List.of();
-                },
-                edge.columns());
+        this.keys = new Canonical(edge.routing().columns(), edge.columns());
         this.scatters = edge.routing() instanceof Routing.Direct
                 || (edge.routing() instanceof Routing.Hash && edge.partitions() > 1);
         // Once every partition can fill most of a page, holding more only pushes the rows out of the cache.

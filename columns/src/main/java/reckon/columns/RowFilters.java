@@ -18,13 +18,6 @@ public final class RowFilters {
                 .map(mask -> new Compiled(columns, mask, new BoundsTests(columns).compile(predicate)));
     }
 
-    /** The passing rows, of which there may be none, of a batch that has the layout's columns. */
-    public static Batch apply(RowFilter filter, List<Column> layout, Batch batch) {
-        int[] selected = new int[batch.rows()];
-        int count = filter.select(Batches.pick(batch, Batches.positions(filter.columns(), layout)), selected);
-        return Batches.keep(batch, selected, count);
-    }
-
     private record Compiled(List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
         @Override
         public boolean mayPass(Batch bounds) {

@@ -24,7 +24,7 @@ public final class AssignRange {
     public AssignRange(Rel.AssignRange rel, BatchStream cutRows) {
         ordering = new Ordering(rel.order(), rel.input().columns());
         columnCount = rel.order().size();
-        List<Column> columns = rel.order().stream().map(SortKey::column).toList();
+        List<Column> columns = SortKey.columnsOf(rel.order());
         Batch unsorted =
                 Batches.collect(cutRows, columns.stream().map(Column::type).toList());
         Ordering cutOrdering = new Ordering(rel.order(), columns);

@@ -27,7 +27,6 @@ public final class Dedup implements BlockingOperator {
     private static final int MAX_CHUNKS = 1 << (Integer.SIZE - 1 - ROW_BITS);
     private static final int MIN_CHUNK_ROWS = 2048;
     private static final int MIN_CHUNK_BYTES = 1 << 20;
-    private static final int PREFETCHED_ROWS = 256;
 
     /** Losers are dropped once they outnumber the winners and take this much. */
     private static final long MIN_GARBAGE_BYTES = 1 << 20;
@@ -121,8 +120,8 @@ public final class Dedup implements BlockingOperator {
         slots.reserve(heldRows - losers);
         long[] hashes = Hashes.ofRows(
                 new Batch(batch.rows(), Arrays.asList(chunk.keys()).subList(0, keyCount)));
-        for (int from = 0; from < hashes.length; from += PREFETCHED_ROWS) {
-            insert(chunk, firstName, hashes, from, Math.min(hashes.length, from + PREFETCHED_ROWS));
+        for (int from = 0; from < hashes.length; from += HashSlots.PREFETCHED_ROWS) {
+            insert(chunk, firstName, hashes, from, Math.min(hashes.length, from + HashSlots.PREFETCHED_ROWS));
         }
     }
 

@@ -5,7 +5,6 @@ import reckon.columns.HashSlots;
 
 /** Counts how often it has met each hash. It takes about 40 bytes for each distinct one. */
 final class HashCounts {
-    private static final int PREFETCHED_ROWS = 256;
 
     private final HashSlots slots = new HashSlots();
     private long[] distinct = {};
@@ -20,8 +19,8 @@ final class HashCounts {
             counts = Arrays.copyOf(counts, distinct.length);
         }
         int[] earlier = new int[hashes.length];
-        for (int from = 0; from < hashes.length; from += PREFETCHED_ROWS) {
-            int to = Math.min(hashes.length, from + PREFETCHED_ROWS);
+        for (int from = 0; from < hashes.length; from += HashSlots.PREFETCHED_ROWS) {
+            int to = Math.min(hashes.length, from + HashSlots.PREFETCHED_ROWS);
             slots.prefetch(hashes, from, to);
             for (int i = from; i < to; i++) {
                 earlier[i] = counts[entryOf(hashes[i])]++;

@@ -21,7 +21,7 @@ final class Ordering {
     private final boolean[] nullsFirst;
 
     Ordering(List<SortKey> order, List<Column> layout) {
-        List<Column> columns = order.stream().map(SortKey::column).toList();
+        List<Column> columns = SortKey.columnsOf(order);
         List<Column> raw = columns.stream()
                 .filter(column -> Canonical.hidesDifferences(column.type()))
                 .toList();

@@ -139,7 +139,7 @@ class RowFiltersTest {
     private static void check(Table table, Expr predicate) {
         RowFilter filter = RowFilters.compile(predicate).orElseThrow(() -> new AssertionError(predicate));
         List<Batch> passing = table.batches().stream()
-                .map(batch -> RowFilters.apply(filter, table.columns(), batch))
+                .map(batch -> Rows.passing(filter, table.columns(), batch))
                 .toList();
         assertThat(Rows.of(Batches.stream(passing)))
                 .as("%s", predicate)

@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.columns.Vector.Bytes;
+import reckon.plan.Column;
 import reckon.plan.Type;
 
 /** The naive twin of a batch: lists of null, Long, String and List. Wide values are lists of their two halves. */
@@ -32,6 +33,13 @@ public final class Rows {
             rows.addAll(of(batch));
         }
         return rows;
+    }
+
+    /** The passing rows, of which there may be none, of a batch that has the layout's columns. */
+    public static Batch passing(RowFilter filter, List<Column> layout, Batch batch) {
+        int[] selected = new int[batch.rows()];
+        int count = filter.select(Batches.pick(batch, Batches.positions(filter.columns(), layout)), selected);
+        return Batches.keep(batch, selected, count);
     }
 
     /** For comparing many rows in any order. */

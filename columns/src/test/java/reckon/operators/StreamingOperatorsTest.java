@@ -20,7 +20,6 @@ import reckon.columns.Batches;
 import reckon.columns.Domain;
 import reckon.columns.RecordingPorts;
 import reckon.columns.Router;
-import reckon.columns.RowFilters;
 import reckon.columns.Rows;
 import reckon.columns.Table;
 import reckon.columns.Vector;
@@ -114,7 +113,7 @@ class StreamingOperatorsTest {
         Table table = Table.awkward(seed);
         List<Column> keys = table.columns().subList(1, 3);
         Sieve sieve = new Sieve(keys, Batches.stream(slices(table.columns(), keys, table.batches(), 1 + seed % 7)));
-        assertThat(run(batch -> RowFilters.apply(sieve, table.columns(), batch), table.batches()))
+        assertThat(run(batch -> Rows.passing(sieve, table.columns(), batch), table.batches()))
                 .isEqualTo(table.rows());
     }
 

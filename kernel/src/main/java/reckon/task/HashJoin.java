@@ -38,7 +38,7 @@ final class HashJoin implements BatchStream {
         this.table = table;
         this.left = left;
         this.keyPairs = join.keys();
-        this.keys = new Canonical(join.keys().stream().map(Rel.JoinKey::left).toList(), leftLayout);
+        this.keys = new Canonical(join.leftKeys(), leftLayout);
         List<Column> fromLeft = Layouts.only(leftLayout, wanted);
         List<Column> fromRight = Layouts.only(table.layout(), wanted);
         this.leftKept = Batches.positions(fromLeft, leftLayout);

@@ -45,8 +45,8 @@ final class Joins {
             Rel matches = new Rel.Join(join.kind(), join.left(), join.right(), join.keys(), Expr.Literal.TRUE, null);
             return operators.open(new Rel.Filter(matches, join.condition()), wanted);
         }
-        List<Column> leftKeys = join.keys().stream().map(JoinKey::left).toList();
-        List<Column> rightKeys = join.keys().stream().map(JoinKey::right).toList();
+        List<Column> leftKeys = join.leftKeys();
+        List<Column> rightKeys = join.rightKeys();
         List<Column> leftLayout = Layouts.only(join.left().columns(), Layouts.union(wanted, leftKeys));
         List<Column> rightLayout = Layouts.only(join.right().columns(), Layouts.union(wanted, rightKeys));
 

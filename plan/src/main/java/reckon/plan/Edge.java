@@ -23,7 +23,10 @@ public record Edge(
         record Forward() implements Routing {}
 
         /** One partition, read by every consumer task. */
-        record Broadcast() implements Routing {}
+        record Broadcast() implements Routing {
+            /** It travels down a tree of workers, each of which passes it on to this many. */
+            public static final int FAN_OUT = 8;
+        }
 
         /** The columns that decide where a row goes. */
         default List<Column> columns() {

@@ -133,7 +133,12 @@ public sealed interface Rel {
     }
 
     /** Both columns have one type. */
-    record JoinKey(Column left, Column right, boolean nullsEqual) {}
+    record JoinKey(Column left, Column right, boolean nullsEqual) {
+        public Expr.Compare equality() {
+            return new Expr.Compare(
+                    nullsEqual ? Expr.Comparison.NOT_DISTINCT : Expr.Comparison.EQUAL, left.ref(), right.ref());
+        }
+    }
 
     default List<Column> columns() {
         return switch (this) {

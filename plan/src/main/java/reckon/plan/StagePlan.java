@@ -22,6 +22,13 @@ public record StagePlan(
 
     public record Table(String name, List<Column> columns) {}
 
+    /** Whether attempts of the stage can differ, so that a round fixes which of them count. */
+    public boolean makesChoice(int stage) {
+        return rounds.stream()
+                .flatMap(round -> round.items().stream())
+                .anyMatch(item -> item.choice() && item.stage() == stage);
+    }
+
     public boolean drawsNumbers() {
         return stages.stream()
                 .flatMap(stage -> stage.steps().stream())

@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param call its {@code orderBy} is the order written inside the parentheses, not the window's
  */
 public record WindowCall(AggregateCall call, Frame frame, boolean ignoreNulls) {
+    /** The functions that give all peers one value, and ignore the frame. */
+    public static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
+
+    /** The functions that tell peers apart, and ignore the frame. */
+    public static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
+
     public record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
         /** SQL's default: up to the current row's last peer, which is the whole partition without an order. */
         public static final Frame DEFAULT = new Frame(

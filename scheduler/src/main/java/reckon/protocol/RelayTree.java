@@ -3,6 +3,7 @@ package reckon.protocol;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import reckon.plan.Edge;
 import reckon.protocol.RunShape.Peer;
 
 /**
@@ -11,7 +12,7 @@ import reckon.protocol.RunShape.Peer;
  * @param rotation the place in the roster of the tree's first worker; it spreads the load of many trees
  */
 public record RelayTree(List<Peer> roster, int rotation) {
-    public static final int FAN_OUT = 8;
+    public static final int FAN_OUT = Edge.Routing.Broadcast.FAN_OUT;
 
     /** Those that the origin sends to. */
     public List<String> top(Set<String> avoided) {

@@ -71,9 +71,7 @@ public record RunShape(String run, long id, List<Peer> roster, List<StageShape> 
             case Edge.Routing.Forward _ -> Spread.FORWARD;
             case Edge.Routing.Broadcast _ -> Spread.BROADCAST;
         };
-        boolean choice = plan.rounds().stream()
-                .flatMap(round -> round.items().stream())
-                .anyMatch(item -> item.choice() && item.stage() == edge.producer());
+        boolean choice = plan.makesChoice(edge.producer());
         // A choice cannot be computed again, so it is durable whatever the plan says.
         Edge.Mode mode = choice ? Edge.Mode.DURABLE : edge.mode();
         return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice);

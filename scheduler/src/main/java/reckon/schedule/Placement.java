@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Order;
+import reckon.protocol.RelayTree;
 import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.RunShape.Spread;
 
@@ -216,7 +217,9 @@ final class Placement {
             return new Order.Input(edgeId, 0, null);
         }
         if (run.shape.reachesEveryone(edge)) {
-            long relayMillis = run.shape.roster().size() > 8 ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND : 0;
+            long relayMillis = run.shape.roster().size() > RelayTree.FAN_OUT
+                    ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND
+                    : 0;
             return new Order.Input(edgeId, PUSH_PATIENCE_MILLIS + (int) Math.min(relayMillis, 10_000), null);
         }
         if (isHome) {

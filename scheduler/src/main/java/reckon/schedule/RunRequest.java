@@ -19,6 +19,11 @@ public record RunRequest(StagePlan plan, RunSettings settings, List<RoundItem> a
         return settings.execution();
     }
 
+    /** The id of the run that workers know by this name. */
+    public static String runIdOf(String name) {
+        return name.substring(0, name.lastIndexOf('.'));
+    }
+
     /** The name by which workers know it. */
     String name() {
         return runId() + "." + execution();

@@ -278,7 +278,7 @@ public final class Scheduler {
         private void endLeftOvers(Member member) {
             for (String name : member.runs) {
                 if (!runs.containsKey(name) && !pending.containsKey(name)) {
-                    String runId = name.substring(0, name.lastIndexOf('.'));
+                    String runId = RunRequest.runIdOf(name);
                     if (ended.contains(runId) || driver(runId).isPresent() || now - startMillis > ORPHAN_MILLIS) {
                         members.send(member, new Order.End(name));
                     }

@@ -1,5 +1,7 @@
 package reckon.simulator;
 
+import reckon.planner.estimate.Costs;
+
 /**
  * The machines to simulate.
  *
@@ -19,16 +21,16 @@ public record ClusterModel(
         double slowShare) {
     static final double SLOW_FACTOR = 5;
 
-    /** Cloud machines with 4 GiB and 75 MB/s for each core, and a disk of 300 MB/s. */
+    /** Cloud machines with 4 GiB for each core, as fast as the planner expects them to be. */
     public static ClusterModel of(int machines, int workersPerMachine, int slotsPerWorker) {
         return new ClusterModel(
                 machines,
                 workersPerMachine,
                 slotsPerWorker,
-                75e6 * workersPerMachine * slotsPerWorker,
-                300e6,
+                Costs.WIRE_BYTES_PER_SECOND * workersPerMachine * slotsPerWorker,
+                Costs.DISK_BYTES_PER_SECOND,
                 (600L << 20) * slotsPerWorker,
-                0.25,
+                Costs.TASK_VARIATION,
                 0);
     }
 

@@ -14,6 +14,7 @@ import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.WorkerInfo;
+import reckon.schedule.RunRequest;
 import reckon.simulator.SimulatedPage.Content;
 
 /** A real {@link WorkerCore} whose tasks only take time. */
@@ -85,7 +86,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     public void execute(Job job) {
-        Submission run = simulation.submissionOf(Submission.runIdOf(job.run()));
+        Submission run = simulation.submissionOf(RunRequest.runIdOf(job.run()));
         ReckonException failure = failureOf(job, run.tasks);
         if (failure != null) {
             after(0.001, () -> core.failed(job, failure.kind(), failure.getMessage(), events.millis()));

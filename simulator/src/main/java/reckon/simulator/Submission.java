@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.StagePlan;
 import reckon.schedule.AttemptView;
 import reckon.schedule.RunFigures;
+import reckon.schedule.RunRequest;
 
 /** One key, from its client's point of view. */
 final class Submission {
@@ -36,17 +37,12 @@ final class Submission {
         this.submittedSeconds = nowSeconds;
     }
 
-    /** The scheduler's name of a run is its id, a dot and its execution. */
-    static String runIdOf(String runName) {
-        return runName.substring(0, runName.lastIndexOf('.'));
-    }
-
     void noteLastNumber(String runId, long number) {
         lastNumbers.put(runId, number);
     }
 
     long lastNumber(String runName) {
-        return lastNumbers.getOrDefault(runIdOf(runName), 0L);
+        return lastNumbers.getOrDefault(RunRequest.runIdOf(runName), 0L);
     }
 
     boolean isPublished() {

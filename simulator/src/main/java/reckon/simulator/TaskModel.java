@@ -34,7 +34,7 @@ final class TaskModel {
         this.plan = plan;
         this.shape = RunShape.of("", 0, List.of(), plan);
         this.choices = new boolean[plan.stages().size()];
-        plan.rounds().forEach(round -> round.items().forEach(item -> choices[item.stage()] |= item.choice()));
+        plan.stages().forEach(stage -> choices[stage.id()] = plan.makesChoice(stage.id()));
     }
 
     /** Plants a fault: the stage makes a choice that its plan does not declare. */

@@ -135,7 +135,7 @@ final class Correlations {
                 when join.kind() == JoinKind.INNER ->
                     add(join.left())
                             && add(join.right())
-                            && join.keys().stream().allMatch(key -> require(equality(key)))
+                            && join.keys().stream().allMatch(key -> require(key.equality()))
                             && require(join.condition());
                 default -> false;
             };
@@ -190,13 +190,6 @@ final class Correlations {
             Rel filtered = local.isEmpty() ? tables : new Rel.Filter(tables, Expr.and(local));
             return JoinReader.join(context, kind, outer, filtered, matches);
         }
-    }
-
-    private static Expr equality(Rel.JoinKey key) {
-        return new Expr.Compare(
-                key.nullsEqual() ? Comparison.NOT_DISTINCT : Comparison.EQUAL,
-                key.left().ref(),
-                key.right().ref());
     }
 
     private static boolean isTautology(Expr term) {

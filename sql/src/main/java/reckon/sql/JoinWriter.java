@@ -47,7 +47,7 @@ record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressio
             return select + from("SELECT *, row_number() OVER () AS left_row FROM (" + left + ")", "LEFT JOIN", right)
                     + " QUALIFY CASE WHEN count(*) OVER (PARTITION BY left_row)" + AT_MOST_ONE;
         }
-        List<Column> keys = join.keys().stream().map(Rel.JoinKey::right).toList();
+        List<Column> keys = join.rightKeys();
         String counted = "SELECT *, count(*) OVER (" + WindowWriter.specification(keys, List.of())
                 + ") AS matches FROM (" + right + ")";
         // The test reads the left side too, so that it is never applied to right rows that nothing matches.

@@ -131,10 +131,7 @@ final class Steps {
         if (!(rel instanceof Rel.Read read) || !bodies.containsKey(read.step())) {
             return rel.mapInputs(input -> inline(input, bodies));
         }
-        List<Assignment> renames = IntStream.range(0, read.columns().size())
-                .mapToObj(i -> new Assignment(
-                        read.columns().get(i), read.origins().get(i).ref()))
-                .toList();
+        List<Assignment> renames = read.assignments();
         Rel body = bodies.get(read.step());
         return renames.isEmpty() ? body : new Rel.Project(body, renames);
     }

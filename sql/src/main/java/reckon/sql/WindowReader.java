@@ -84,15 +84,14 @@ record WindowReader(Context context, JsonNode node) {
     private static boolean showsOrder(WindowCall call) {
         String function = call.function();
         return call.call().orderBy().isEmpty()
-                && !WindowWriter.BY_PEERS.contains(function)
+                && !WindowCall.BY_PEERS.contains(function)
                 && (countsRows(call)
                         || (call.frame().exclusion() == Exclusion.NO_OTHERS
                                 && (PICK_FROM_FRAME.contains(function) || AggregateReader.showsOrder(function))));
     }
 
     private static boolean countsRows(WindowCall call) {
-        return WindowWriter.BY_POSITION.contains(call.function())
-                || call.frame().unit() == Unit.ROWS;
+        return WindowCall.BY_POSITION.contains(call.function()) || call.frame().unit() == Unit.ROWS;
     }
 
     private WindowCall call(JsonNode expression, Scope scope) {
@@ -106,7 +105,7 @@ record WindowReader(Context context, JsonNode node) {
                 AggregateReader.filter(expression.path("filters"), scope),
                 innerOrder);
         boolean ignoresFrame = innerOrder.isEmpty()
-                && (WindowWriter.BY_PEERS.contains(function) || WindowWriter.BY_POSITION.contains(function));
+                && (WindowCall.BY_PEERS.contains(function) || WindowCall.BY_POSITION.contains(function));
         return new WindowCall(
                 call, ignoresFrame ? Frame.DEFAULT : frame(expression, scope), Nodes.flag(expression, "ignore_nulls"));
     }

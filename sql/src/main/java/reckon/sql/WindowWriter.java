@@ -20,8 +20,7 @@ import reckon.plan.WindowCall.Unit;
  * restated in rows.
  */
 record WindowWriter(Rel.Window window, ExprWriter expressions) {
-    static final Set<String> BY_PEERS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
-    static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
+
     private static final Set<String> IN_ANY_ORDER = Set.of("count", "count_star", "min", "max", "bool_and", "bool_or");
     private static final Set<String> SUMS = Set.of("sum", "avg");
 
@@ -52,7 +51,7 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
         if (!needsTies(call)) {
             return over(call, inner, window.orderBy(), frame(frame));
         }
-        if (BY_POSITION.contains(call.function()) || (frame.unit() == Unit.ROWS && !excludesPeers(frame))) {
+        if (WindowCall.BY_POSITION.contains(call.function()) || (frame.unit() == Unit.ROWS && !excludesPeers(frame))) {
             return over(call, inner, fullOrder(), frame(frame));
         }
         if (isRestatedInRows(call)) {
@@ -78,7 +77,7 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
     private boolean needsTies(WindowCall call) {
         String function = call.function();
         // fill interpolates over its one sort key, and accepts no other.
-        if (window.ties().isEmpty() || BY_PEERS.contains(function) || function.equals("fill")) {
+        if (window.ties().isEmpty() || WindowCall.BY_PEERS.contains(function) || function.equals("fill")) {
             return false;
         }
         boolean exactSum = SUMS.contains(function)
@@ -89,7 +88,7 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
     private boolean isRestatedInRows(WindowCall call) {
         Frame frame = call.frame();
         return needsTies(call)
-                && !BY_POSITION.contains(call.function())
+                && !WindowCall.BY_POSITION.contains(call.function())
                 && frame.unit() != Unit.ROWS
                 && frame.exclusion() == Exclusion.NO_OTHERS
                 && frame.start().offset() == null

@@ -19,6 +19,9 @@ public final class Costs {
 
     public static final double DISK_BYTES_PER_SECOND = 300e6;
     public static final double TASK_SECONDS = 0.003;
+    /** How task times vary around their mean, which makes the slowest of 500 take 1.9 times as long. */
+    public static final double TASK_VARIATION = 0.25;
+
     public static final double BLOCK_SECONDS = 5e-6;
 
     /** From the end of a stage's last task to the start of its readers. */
@@ -36,9 +39,6 @@ public final class Costs {
 
     /** Pages pack integers and keep dictionaries. On the settlement job they are a fifth to a third of the plain size. */
     public static final double PACKED_SHARE = 0.35;
-
-    /** A broadcast travels down a tree of workers, each of which passes it on to this many. */
-    private static final int RELAY_FAN_OUT = 8;
 
     private static final double PARQUET_BYTES_PER_SECOND = 500e6;
     private static final double CSV_BYTES_PER_SECOND = 150e6;
@@ -87,8 +87,9 @@ public final class Costs {
     /** From the start of a broadcast until the last worker has all of it. Each sender's block has a tree of its own. */
     public static double broadcastSeconds(double bytes, int senders, int readers, PlanOptions.Cluster cluster) {
         int others = Math.min(readers, cluster.workers() - 1);
-        double levels = Math.ceil(Math.log(others + 1.0) / Math.log(RELAY_FAN_OUT + 1.0));
-        double copiesInTurn = levels * Math.min(others, RELAY_FAN_OUT) / Math.min(senders, cluster.workers());
+        double levels = Math.ceil(Math.log(others + 1.0) / Math.log(Edge.Routing.Broadcast.FAN_OUT + 1.0));
+        double copiesInTurn =
+                levels * Math.min(others, Edge.Routing.Broadcast.FAN_OUT) / Math.min(senders, cluster.workers());
         return Math.max(Math.min(1, others), copiesInTurn) * bytes * PACKED_SHARE / workerBytesPerSecond(cluster)
                 + BLOCK_SECONDS * senders;
     }

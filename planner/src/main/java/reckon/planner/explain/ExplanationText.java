@@ -11,10 +11,13 @@ import java.util.stream.Stream;
 /** Lays an explanation out as tables of plain text. */
 final class ExplanationText {
     private final Explanation chosen;
+    private final List<Explanation> plans;
     private final StringBuilder text = new StringBuilder();
 
     ExplanationText(Explanation chosen) {
         this.chosen = chosen;
+        this.plans = Stream.concat(Stream.ofNullable(chosen.naive()), Stream.of(chosen))
+                .toList();
     }
 
     String write() {
@@ -29,18 +32,13 @@ final class ExplanationText {
     }
 
     private void totals() {
-        List<Explanation> plans = Stream.concat(Stream.ofNullable(chosen.naive()), Stream.of(chosen))
-                .toList();
-        List<List<String>> rows = new ArrayList<>();
-        if (plans.size() > 1) {
-            rows.add(List.of("", "naive", "chosen"));
-        }
-        rows.add(row("consensus rounds", plans, plan -> Integer.toString(plan.rounds())));
-        rows.add(row("waits", plans, plan -> Integer.toString(plan.waits())));
-        rows.add(row("stages", plans, plan -> Integer.toString(plan.stages().size())));
-        rows.add(row("tasks", plans, plan -> Integer.toString(plan.tasks())));
-        rows.add(row("shuffled", plans, plan -> bytes(plan.shuffledBytes())));
-        rows.add(row("time", plans, plan -> seconds(plan.seconds())));
+        List<List<String>> rows = sideBySide();
+        rows.add(row("consensus rounds", plan -> Integer.toString(plan.rounds())));
+        rows.add(row("waits", plan -> Integer.toString(plan.waits())));
+        rows.add(row("stages", plan -> Integer.toString(plan.stages().size())));
+        rows.add(row("tasks", plan -> Integer.toString(plan.tasks())));
+        rows.add(row("shuffled", plan -> bytes(plan.shuffledBytes())));
+        rows.add(row("time", plan -> seconds(plan.seconds())));
         section("Plan (rows, bytes and times are estimates)", rows);
     }
 
@@ -71,15 +69,10 @@ final class ExplanationText {
     }
 
     private void rounds() {
-        List<Explanation> plans = Stream.concat(Stream.ofNullable(chosen.naive()), Stream.of(chosen))
-                .toList();
-        List<List<String>> rows = new ArrayList<>();
-        if (plans.size() > 1) {
-            rows.add(List.of("", "naive", "chosen"));
-        }
+        List<List<String>> rows = sideBySide();
         int most = plans.stream().mapToInt(Explanation::rounds).max().orElseThrow();
         IntStream.range(0, most)
-                .forEach(round -> rows.add(row(Integer.toString(round + 1), plans, plan -> items(plan, round))));
+                .forEach(round -> rows.add(row(Integer.toString(round + 1), plan -> items(plan, round))));
         section("Rounds", rows);
     }
 
@@ -123,7 +116,12 @@ final class ExplanationText {
         section("Edges (with the time that each mode is expected to add)", rows);
     }
 
-    private static List<String> row(String label, List<Explanation> plans, Function<Explanation, String> cell) {
+    /** The start of a table with a column for each plan. */
+    private List<List<String>> sideBySide() {
+        return new ArrayList<>(plans.size() > 1 ? List.of(List.of("", "naive", "chosen")) : List.of());
+    }
+
+    private List<String> row(String label, Function<Explanation, String> cell) {
         return Stream.concat(Stream.of(label), plans.stream().map(cell)).toList();
     }
 

@@ -57,7 +57,7 @@ final class BreakTies implements Liveness.Visitor {
 
     private List<Column> extended(
             List<Column> ties, Rel input, List<Column> keys, List<SortKey> order, Collection<Column> wanted) {
-        List<Column> ordered = Rels.concat(Rels.concat(keys, Liveness.columns(order)), ties);
+        List<Column> ordered = Rels.concat(Rels.concat(keys, SortKey.columnsOf(order)), ties);
         if (unique.isUniqueOn(input, ordered)) {
             return ties;
         }
@@ -79,7 +79,7 @@ final class BreakTies implements Liveness.Visitor {
                         .flatMap(Liveness::reads)
                         .toList();
         List<Column> ties = extended(window.ties(), window.input(), window.keys(), window.orderBy(), wanted);
-        List<SortKey> fullOrder = Rels.concat(window.orderBy(), ascending(ties));
+        List<SortKey> fullOrder = Rels.concat(window.orderBy(), SortKey.allAscending(ties));
         List<WindowCall> sorted = window.calls().stream()
                 .map(call -> calls.contains(call) ? sorted(call, fullOrder) : call)
                 .toList();
@@ -92,7 +92,8 @@ final class BreakTies implements Liveness.Visitor {
         if (!OrderSensitivity.dependsOnOrder(call) || (call.orderBy().isEmpty() && !call.distinct())) {
             return windowCall;
         }
-        List<SortKey> more = call.distinct() ? ascending(arguments(call).toList()) : fullOrder;
+        List<SortKey> more =
+                call.distinct() ? SortKey.allAscending(arguments(call).toList()) : fullOrder;
         return new WindowCall(thenBy(call, more), windowCall.frame(), windowCall.ignoreNulls());
     }
 
@@ -108,7 +109,7 @@ final class BreakTies implements Liveness.Visitor {
                 .map(call -> sensitive.contains(call)
                         ? thenBy(
                                 call,
-                                ascending(
+                                SortKey.allAscending(
                                         showsOrder(call)
                                                 ? shown
                                                 : arguments(call).toList()))
@@ -132,9 +133,5 @@ final class BreakTies implements Liveness.Visitor {
 
     private static Stream<Column> arguments(AggregateCall call) {
         return call.arguments().stream().flatMap(argument -> argument.reads().stream());
-    }
-
-    private static List<SortKey> ascending(List<Column> columns) {
-        return columns.stream().map(SortKey::ascending).toList();
     }
 }

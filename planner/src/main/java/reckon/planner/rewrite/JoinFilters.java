@@ -105,12 +105,7 @@ record JoinFilters(MoveFilters mover, Context context, FilterLanding landing) {
 
         Keys(Rel.Join join, List<Expr> condition) {
             this.join = join;
-            for (Rel.JoinKey key : join.keys()) {
-                equalities.add(new Expr.Compare(
-                        key.nullsEqual() ? Comparison.NOT_DISTINCT : Comparison.EQUAL,
-                        key.left().ref(),
-                        key.right().ref()));
-            }
+            join.keys().forEach(key -> equalities.add(key.equality()));
             condition.forEach(this::add);
         }
 

@@ -89,8 +89,8 @@ final class Liveness {
                                 r.rightKeys(),
                                 List.copyOf(r.condition().reads())));
             case Rel.Window r -> window(r, live);
-            case Rel.Dedup r -> passing(live, List.of(r.keys(), columns(r.orderBy()), r.ties()));
-            case Rel.Limit r -> passing(live, List.of(columns(r.orderBy()), r.ties()));
+            case Rel.Dedup r -> passing(live, List.of(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties()));
+            case Rel.Limit r -> passing(live, List.of(SortKey.columnsOf(r.orderBy()), r.ties()));
             case Rel.Unnest r ->
                 passing(
                         live,
@@ -102,10 +102,6 @@ final class Liveness {
             case Rel.AssignRange _, Rel.Sample _ -> rel.inputs().stream().flatMap(input -> input.columns().stream());
         };
         return new HashSet<>(needed.toList());
-    }
-
-    static List<Column> columns(List<SortKey> order) {
-        return order.stream().map(SortKey::column).toList();
     }
 
     static Stream<Column> reads(WindowCall call) {
@@ -120,7 +116,7 @@ final class Liveness {
         return Stream.concat(
                 Stream.concat(call.arguments().stream(), Stream.of(call.filter()))
                         .flatMap(expr -> expr.reads().stream()),
-                columns(call.orderBy()).stream());
+                SortKey.columnsOf(call.orderBy()).stream());
     }
 
     private static Stream<Column> window(Rel.Window window, Set<Column> live) {
@@ -133,7 +129,7 @@ final class Liveness {
                         live,
                         List.of(
                                 window.keys(),
-                                columns(window.orderBy()),
+                                SortKey.columnsOf(window.orderBy()),
                                 window.ties(),
                                 calls.stream().flatMap(Liveness::reads).toList()));
     }

@@ -32,16 +32,13 @@ final class OrderSensitivity {
     /** Exact on integers and decimals, but rounded at each step on floating point. */
     private static final Set<String> SUMS = Set.of("sum", "sum_no_overflow", "avg", "mean");
 
-    private static final Set<String> RANKS = Set.of("rank", "dense_rank", "rank_dense", "percent_rank", "cume_dist");
-    private static final Set<String> BY_POSITION = Set.of("row_number", "ntile", "lag", "lead", "fill");
-
     private OrderSensitivity() {}
 
     static boolean dependsOnOrder(AggregateCall call) {
         if (SUMS.contains(call.function())) {
             return call.arguments().getFirst().type().isFloatingPoint();
         }
-        return !IN_ANY_ORDER.contains(call.function()) && !RANKS.contains(call.function());
+        return !IN_ANY_ORDER.contains(call.function()) && !WindowCall.BY_PEERS.contains(call.function());
     }
 
     /**
@@ -54,17 +51,17 @@ final class OrderSensitivity {
 
     /** Whether peers can get different results, so that it matters which of them stands where. */
     static boolean tellsPeersApart(WindowCall call) {
-        if (RANKS.contains(call.function())) {
+        if (WindowCall.BY_PEERS.contains(call.function())) {
             return false;
         }
         WindowCall.Frame frame = call.frame();
         boolean whole = frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
                 && frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING;
-        return BY_POSITION.contains(call.function()) || (frame.unit() == WindowCall.Unit.ROWS && !whole);
+        return WindowCall.BY_POSITION.contains(call.function()) || (frame.unit() == WindowCall.Unit.ROWS && !whole);
     }
 
     /** Whether the call raises on no input. */
     static boolean onlyRanks(WindowCall call) {
-        return RANKS.contains(call.function()) || call.function().equals("row_number");
+        return WindowCall.BY_PEERS.contains(call.function()) || call.function().equals("row_number");
     }
 }

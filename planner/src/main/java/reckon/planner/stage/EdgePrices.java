@@ -22,9 +22,6 @@ public final class EdgePrices {
     public record Price(
             double streamSeconds, double keepSeconds, double durableSeconds, Edge.Mode mode, String reason) {}
 
-    /** How task times vary around their mean, which makes the slowest of 500 take 1.9 times as long. */
-    private static final double TASK_VARIATION = 0.25;
-
     /** Keeping blocks that fit in memory costs only some more work for the garbage collector. */
     private static final double MEMORY_BYTES_PER_SECOND = 5e9;
 
@@ -43,7 +40,7 @@ public final class EdgePrices {
     private final Timeline timeline;
     private final List<Price> prices = new ArrayList<>();
     private final Map<Integer, Rerun> reruns = new HashMap<>();
-    private final BitSet choices = new BitSet();
+
     private final BitSet atRisk = new BitSet();
 
     /**
@@ -59,10 +56,6 @@ public final class EdgePrices {
         this.options = options;
         cluster = options.cluster();
         timeline = new Timeline(plan, cluster);
-        plan.rounds().stream()
-                .flatMap(round -> round.items().stream())
-                .filter(StagePlan.Agreement::choice)
-                .forEach(item -> choices.set(item.stage()));
     }
 
     /** By edge, whatever modes the plan has now. A stage's edges must come after those that it receives. */
@@ -98,7 +91,7 @@ public final class EdgePrices {
         double copy = SYNC_SECONDS + slotBytes * (1 / Costs.WIRE_BYTES_PER_SECOND + 1 / Costs.DISK_BYTES_PER_SECOND);
         double durable = copy * stragglerFactor(Math.min(producer.tasks(), cluster.slots())) + failures * resend;
 
-        if (choices.get(producer.id())) {
+        if (plan.makesChoice(producer.id())) {
             return new Price(stream, keep, durable, Edge.Mode.DURABLE, "its stage makes a choice");
         }
         if (options.edges() != null) {
@@ -169,7 +162,7 @@ public final class EdgePrices {
 
     /** The time of the slowest of some tasks that run side by side, over their mean. */
     public static double stragglerFactor(int tasks) {
-        return 1 + TASK_VARIATION * Math.sqrt(2 * Math.log(tasks));
+        return 1 + Costs.TASK_VARIATION * Math.sqrt(2 * Math.log(tasks));
     }
 
     /** Such rows are lost with their producer whether it keeps them or not, and only its own tasks run again. */

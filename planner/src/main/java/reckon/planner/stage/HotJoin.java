@@ -8,6 +8,7 @@ import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
+import reckon.planner.ExprText;
 
 /**
  * A partitioned join in which some keys, NULL among them, are too large for one task. A sample names those keys. Their
@@ -102,7 +103,8 @@ final class HotJoin {
                 rows * (1 - share));
         return new Placed(
                 new Rows(Lists.join(List.of(coldResult), hotResult.parts())),
-                "partitioned by " + Placed.names(skewedKeys) + ", but the rows of hot keys are joined where they are");
+                "partitioned by " + ExprText.names(skewedKeys)
+                        + ", but the rows of hot keys are joined where they are");
     }
 
     /** The keys that hold half a partition's share of a sample or more, under new ids. */

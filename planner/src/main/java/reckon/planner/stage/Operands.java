@@ -39,22 +39,18 @@ final class Operands {
                 Stream.concat(refs(r.keys()), r.calls().stream().flatMap(Operands::ofCall));
             case Rel.Window r ->
                 Stream.concat(
-                        refs(Lists.join(r.keys(), sorted(r.orderBy()), r.ties())),
+                        refs(Lists.join(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties())),
                         r.calls().stream().flatMap(Operands::ofWindowCall));
-            case Rel.Dedup r -> refs(Lists.join(r.keys(), sorted(r.orderBy()), r.ties()));
-            case Rel.Limit r -> refs(Lists.join(sorted(r.orderBy()), r.ties()));
+            case Rel.Dedup r -> refs(Lists.join(r.keys(), SortKey.columnsOf(r.orderBy()), r.ties()));
+            case Rel.Limit r -> refs(Lists.join(SortKey.columnsOf(r.orderBy()), r.ties()));
             case Rel.Numbering r -> refs(List.of(r.series(), r.ordinal()));
             case Rel.SieveBits r -> refs(r.keys());
             case Rel.Sieve r -> refs(Lists.join(r.keys(), r.bits().columns()));
             case Rel.AssignRange r ->
-                refs(Lists.join(sorted(r.order()), r.cuts().columns()));
+                refs(Lists.join(SortKey.columnsOf(r.order()), r.cuts().columns()));
             case Rel.Union _, Rel.Opaque _, Rel.Sample _ ->
                 operator.inputs().stream().flatMap(input -> refs(input.columns()));
         };
-    }
-
-    static List<Column> sorted(List<SortKey> order) {
-        return order.stream().map(SortKey::column).toList();
     }
 
     private static Stream<Expr> ofWindowCall(WindowCall call) {
@@ -66,7 +62,7 @@ final class Operands {
 
     private static Stream<Expr> ofCall(AggregateCall call) {
         return Stream.concat(
-                Lists.join(call.arguments(), List.of(call.filter())).stream(), refs(sorted(call.orderBy())));
+                Lists.join(call.arguments(), List.of(call.filter())).stream(), refs(SortKey.columnsOf(call.orderBy())));
     }
 
     private static Stream<Expr> refs(List<Column> columns) {

@@ -9,6 +9,7 @@ import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.WindowCall;
+import reckon.planner.ExprText;
 
 /** Operators in an analyst's words. */
 final class OperatorText {
@@ -76,6 +77,6 @@ final class OperatorText {
     }
 
     private static String listed(String before, List<Column> columns) {
-        return columns.isEmpty() ? "" : before + Placed.names(columns);
+        return columns.isEmpty() ? "" : before + ExprText.names(columns);
     }
 }

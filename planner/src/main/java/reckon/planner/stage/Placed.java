@@ -1,7 +1,7 @@
 package reckon.planner.stage;
 
 import java.util.List;
-import reckon.plan.Column;
+import reckon.planner.ExprText;
 
 /** An operator's rows, and for explain, how they were made. */
 record Placed(Rows rows, String how) {
@@ -15,15 +15,11 @@ record Placed(Rows rows, String how) {
         if (layout.tasks() == 1) {
             return new Placed(result, "in one task: " + oneTaskReason);
         }
-        String keys = names(Lists.map(layout.keys(), List::getFirst));
+        String keys = ExprText.names(Lists.map(layout.keys(), List::getFirst));
         return new Placed(result, (grouped.equals(input) ? "already partitioned by " : "partitioned by ") + keys);
     }
 
     Placed preceded(String first) {
         return new Placed(rows, first + ", then " + how);
-    }
-
-    static String names(List<Column> columns) {
-        return String.join(", ", Lists.map(columns, Column::name));
     }
 }

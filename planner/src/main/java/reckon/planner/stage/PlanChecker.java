@@ -9,6 +9,7 @@ import java.util.Map;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
@@ -42,9 +43,7 @@ public final class PlanChecker {
                 .filter(Rel.Scan.class::isInstance)
                 .count();
         require(scans <= 1 && stage.splits().size() == scans * stage.tasks(), "has splits that do not fit its scan");
-        boolean agreed = plan.rounds().stream()
-                .flatMap(round -> round.items().stream())
-                .anyMatch(item -> item.choice() && item.stage() == stage.id());
+        boolean agreed = plan.makesChoice(stage.id());
         for (Stage.Step step : stage.steps()) {
             step.body().operators().forEach(this::checkOperator);
             if (step.body().operators().anyMatch(Operands::makesChoice)) {
@@ -106,7 +105,7 @@ public final class PlanChecker {
         } else if (operator instanceof Rel.Union union) {
             union.branches().forEach(branch -> requireSameTypes(branch.columns(), union.columns()));
         } else if (operator instanceof Rel.AssignRange assign) {
-            requireSameTypes(Operands.sorted(assign.order()), assign.cuts().columns());
+            requireSameTypes(SortKey.columnsOf(assign.order()), assign.cuts().columns());
         } else if (operator instanceof Rel.Join join) {
             require(
                     Collections.disjoint(join.left().columns(), join.right().columns()),

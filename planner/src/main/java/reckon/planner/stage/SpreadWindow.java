@@ -48,8 +48,9 @@ final class SpreadWindow {
         exchanges = context.exchanges();
         range = graph.column("range", Type.INTEGER);
         task = graph.column("task", Type.INTEGER);
-        peerOrder = withoutRepeats(Lists.join(ascending(window.keys()), window.orderBy()));
-        fullOrder = withoutRepeats(Lists.join(peerOrder, ascending(window.ties()), ascending(List.of(task))));
+        peerOrder = withoutRepeats(Lists.join(SortKey.allAscending(window.keys()), window.orderBy()));
+        fullOrder = withoutRepeats(
+                Lists.join(peerOrder, SortKey.allAscending(window.ties()), SortKey.allAscending(List.of(task))));
         cell = formulas.mindsPeers() && !window.orderBy().isEmpty()
                 ? List.of(graph.column("cell", Type.INTEGER))
                 : List.of();
@@ -78,7 +79,7 @@ final class SpreadWindow {
 
     /** The first row of every tile of the sample but the first, as the columns of the full order under new ids. */
     private Rows cuts(Rows input) {
-        List<Column> columns = Operands.sorted(fullOrder);
+        List<Column> columns = SortKey.columnsOf(fullOrder);
         Rows sample = context.sample(input, columns, ranges);
         Column tile = graph.column("tile", Type.BIGINT);
         return graph.inOrderTo(
@@ -184,7 +185,7 @@ final class SpreadWindow {
     }
 
     private Rel over(Rel rows, List<Column> order, List<WindowCall> calls) {
-        return calls.isEmpty() ? rows : new Rel.Window(rows, keys(), ascending(order), List.of(), calls);
+        return calls.isEmpty() ? rows : new Rel.Window(rows, keys(), SortKey.allAscending(order), List.of(), calls);
     }
 
     private List<Column> keys() {
@@ -193,10 +194,6 @@ final class SpreadWindow {
 
     private List<Column> piece() {
         return Lists.join(keys(), cell, List.of(range));
-    }
-
-    private static List<SortKey> ascending(List<Column> columns) {
-        return Lists.map(columns, SortKey::ascending);
     }
 
     private static List<SortKey> withoutRepeats(List<SortKey> order) {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import reckon.planner.ExprText;
 
 /**
  * Finds the view that an operator was written in, after views have been merged into their readers. It goes by the names
@@ -40,11 +42,12 @@ final class StepNames {
     /** A dedup was written as a window, so the two look alike here. */
     private static List<String> signature(Rel operator) {
         if (operator instanceof Rel.Window window) {
-            return List.of("ordered", Placed.names(window.keys()), Placed.names(Operands.sorted(window.orderBy())));
+            return List.of(
+                    "ordered", ExprText.names(window.keys()), ExprText.names(SortKey.columnsOf(window.orderBy())));
         }
         if (operator instanceof Rel.Dedup dedup) {
-            return List.of("ordered", Placed.names(dedup.keys()), Placed.names(Operands.sorted(dedup.orderBy())));
+            return List.of("ordered", ExprText.names(dedup.keys()), ExprText.names(SortKey.columnsOf(dedup.orderBy())));
         }
-        return operator instanceof Rel.Aggregate ? List.of("grouped", Placed.names(operator.columns())) : List.of();
+        return operator instanceof Rel.Aggregate ? List.of("grouped", ExprText.names(operator.columns())) : List.of();
     }
 }
