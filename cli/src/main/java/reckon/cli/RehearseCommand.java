@@ -15,6 +15,7 @@ import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.Ports;
 import reckon.coordinator.Rehearsal;
+import reckon.local.Installation;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
 import reckon.net.Address;
@@ -30,7 +31,7 @@ final class RehearseCommand implements Callable<Integer> {
     private static final int ROWS_PER_FILE = 100_000;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Path folder = Files.createTempDirectory(TemporaryCluster.usualParent(), "reckon-")
                 .toRealPath();
         try {
@@ -66,19 +67,26 @@ final class RehearseCommand implements Callable<Integer> {
         return new WorkerNode(settings, credentials, List.of(SiteMessage.class), new SiteService()::handle);
     }
 
-    private static int playClient(Path folder, List<String> cluster) throws IOException {
+    private static int playClient(Path folder, List<String> cluster) throws IOException, InterruptedException {
         PipelineRequest request = Rehearsal.prepare(folder.resolve("input"), ROWS_PER_FILE);
         String pipeline =
                 Files.writeString(folder.resolve("pipeline.sql"), request.sql()).toString();
         List<String> planning = List.of(pipeline, "--input", request.input(), "--set", "since=2020-01-01");
-        return Stream.of(
+        int worstExitCode = Stream.of(
                         List.of(List.of("explain"), planning, cluster),
                         List.of(List.of("run", "--key", "first"), planning, cluster),
-                        List.of(List.of("run", "--key", "second", "--again"), planning, cluster),
                         List.of(List.of("status"), cluster))
-                .mapToInt(parts ->
-                        Main.execute(parts.stream().flatMap(List::stream).toArray(String[]::new)))
+                .mapToInt(parts -> Main.execute(joined(parts).toArray(String[]::new)))
                 .max()
                 .orElseThrow();
+        Process client = Installation.reckon(
+                        List.of(), joined(List.of(List.of("run", "--key", "second", "--again"), planning, cluster)))
+                .inheritIO()
+                .start();
+        return Math.max(worstExitCode, client.waitFor());
+    }
+
+    private static List<String> joined(List<List<String>> parts) {
+        return parts.stream().flatMap(List::stream).toList();
     }
 }
