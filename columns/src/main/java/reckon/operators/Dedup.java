@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Function;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
@@ -41,6 +42,14 @@ public final class Dedup implements BlockingOperator {
             }
             return Batches.keep(rows, positions, count);
         }
+
+        Batch marked() {
+            long[] wins = new long[lost.length];
+            for (int row = 0; row < lost.length; row++) {
+                wins[row] = lost[row] ? 0 : 1;
+            }
+            return Batches.extend(rows, List.of(new Vector.Longs(wins, null)));
+        }
     }
 
     private final Ordering ordering;
@@ -76,6 +85,18 @@ public final class Dedup implements BlockingOperator {
 
     @Override
     public BatchStream finish() {
+        return Batches.coalesce(takeChunks(Chunk::winners), MIN_CHUNK_ROWS / 2);
+    }
+
+    /**
+     * In place of {@link #finish}, for a reader that filters anyway and so need copy only once: rows that include the
+     * winners, with one more column, a BOOLEAN that is true for those.
+     */
+    public BatchStream finishMarked() {
+        return takeChunks(Chunk::marked);
+    }
+
+    private BatchStream takeChunks(Function<Chunk, Batch> rowsOf) {
         absorbPending();
         Queue<Chunk> left = new ArrayDeque<>(chunks);
         chunks.clear();
@@ -83,7 +104,7 @@ public final class Dedup implements BlockingOperator {
         heldRows = 0;
         heldBytes = 0;
         losers = 0;
-        return Batches.coalesce(() -> left.isEmpty() ? null : left.remove().winners(), MIN_CHUNK_ROWS / 2);
+        return () -> left.isEmpty() ? null : rowsOf.apply(left.remove());
     }
 
     @Override

@@ -8,14 +8,20 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Hashes;
+import reckon.columns.RowFilter;
+import reckon.columns.RowFilters;
 import reckon.operators.BlockingOperator;
+import reckon.operators.Dedup;
 import reckon.plan.Column;
 import reckon.plan.Rel;
+import reckon.plan.Type;
 
 /**
  * Runs an operator that needs all rows of a key at once. When they do not all fit, they are split by key into parts on
  * disk, which run one after another. What cannot be split, such as one large key, goes to DuckDB, which spills but is
  * several times slower.
+ *
+ * @param filters the result holds only the rows that pass them
  */
 record Blocking(
         Task task,
@@ -23,7 +29,10 @@ record Blocking(
         Rel rel,
         List<Column> keys,
         Supplier<BlockingOperator> operators,
+        List<RowFilter> filters,
         List<Column> wanted) {
+    private static final Column WINS = new Column(Integer.MAX_VALUE, "wins", Type.BOOLEAN);
+    private static final int LEAST_BATCH_ROWS = 1024;
     private static final int PARTS = 16;
     private static final int SPLITS = 2;
     /** So that each part's pieces are worth a write. */
@@ -42,19 +51,31 @@ record Blocking(
                 BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
                 // When the operators around this one have taken the memory, no part would be small enough.
                 boolean hasRoom = share.availableBytes() > task.budget().limitBytes() / PARTS;
-                return splitsLeft > 0 && hasRoom
-                        ? runInParts(all, splitsLeft)
-                        : sql.runAlone(rel, List.of(all), wanted);
+                return splitsLeft > 0 && hasRoom ? runInParts(all, splitsLeft) : runInDuckDb(all);
             }
         }
-        BatchStream result = Streams.map(operator.finish(), batch -> {
-            // A dedup lets go of its rows as they are read, and a window only at its end.
-            if (rel instanceof Rel.Dedup) {
-                share.resize(Math.max(0, share.bytes() - Batches.sizeInBytes(batch)));
-            }
+        return operator instanceof Dedup dedup
+                ? winners(dedup, share)
+                : Filters.apply(filters, Streams.atEnd(operator.finish(), share::release), rel.columns(), wanted);
+    }
+
+    /** A dedup lets go of its rows as they are read, and a window only at its end. */
+    private BatchStream winners(Dedup dedup, MemoryBudget.Share share) {
+        BatchStream marked = Streams.map(dedup.finishMarked(), batch -> {
+            share.resize(Math.max(0, share.bytes() - Batches.sizeInBytes(batch) + (long) Long.BYTES * batch.rows()));
             return batch;
         });
-        return Streams.pick(Streams.atEnd(result, share::release), rel.columns(), wanted);
+        List<RowFilter> all =
+                new ArrayList<>(List.of(RowFilters.compile(WINS.ref()).orElseThrow()));
+        all.addAll(filters);
+        List<Column> layout = Layouts.followedBy(rel.columns(), List.of(WINS));
+        return Batches.coalesce(
+                Filters.apply(all, Streams.atEnd(marked, share::release), layout, wanted), LEAST_BATCH_ROWS);
+    }
+
+    private BatchStream runInDuckDb(BatchStream rows) {
+        List<Column> layout = Layouts.union(wanted, Filters.reads(filters));
+        return Filters.apply(filters, sql.runAlone(rel, List.of(rows), layout), layout, wanted);
     }
 
     private BatchStream runInParts(BatchStream rows, int splitsLeft) {

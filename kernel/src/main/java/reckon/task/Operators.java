@@ -60,8 +60,9 @@ final class Operators {
             case Rel.Project r -> project(r, wanted);
             case Rel.Union r -> union(r, wanted);
             case Rel.Join r -> joins.open(r, wanted);
-            case Rel.Dedup r -> new Blocking(task, sql, r, r.keys(), () -> new Dedup(r), wanted).run(open(r.input()));
-            case Rel.Window r -> new Blocking(task, sql, r, r.keys(), () -> new Window(r), wanted).run(open(r.input()));
+            case Rel.Dedup r -> dedup(r, List.of(), wanted);
+            case Rel.Window r ->
+                new Blocking(task, sql, r, r.keys(), () -> new Window(r), List.of(), wanted).run(open(r.input()));
             case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
             case Rel.AssignRange r ->
                 Streams.pick(
@@ -72,6 +73,10 @@ final class Operators {
             case Rel.Aggregate r -> new Aggregates(task, this, sql).open(r, wanted);
             case Rel.Values _, Rel.Limit _, Rel.Unnest _ -> sql.run(rel, wanted);
         };
+    }
+
+    BatchStream dedup(Rel.Dedup rel, List<RowFilter> filters, List<Column> wanted) {
+        return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted).run(open(rel.input()));
     }
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {

@@ -22,6 +22,7 @@ record Selections(Task task, Operators operators) {
         return switch (rel) {
             case Rel.Scan r -> scan(r, above, wanted);
             case Rel.Sieve r -> open(r.input(), before(List.of(sieve(r)), above), wanted);
+            case Rel.Dedup r -> Streams.lazy(() -> operators.dedup(r, above, wanted));
             case Rel.Filter r when !SqlOperators.runs(r) -> filter(r, above, wanted);
             case Rel.Project r
             when Projections.onlyRenames(r) && !SqlOperators.runs(r) -> {
