@@ -8,6 +8,7 @@ import org.apache.commons.io.FileUtils;
 import reckon.duck.Database;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
+import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.Source;
@@ -33,8 +34,10 @@ final class WarmUp {
         RunSettings settings =
                 new RunSettings("warm-up", input, folder.resolve("warehouse").toString(), "UTC", new TreeMap<>(), 0);
         try {
-            StagePlan plan = new WarmUpPlan(write(folder, settings)).plan();
+            byte[] sent = Json.BINARY.writeValueAsBytes(new WarmUpPlan(write(folder, settings)).plan());
             for (int round = 0; round < ROUNDS; round++) {
+                // Every task of a run waits until its plan is decoded.
+                StagePlan plan = Json.BINARY.readValue(sent, StagePlan.class);
                 MemoryExchange exchange = new MemoryExchange(plan);
                 for (Stage stage : plan.stages()) {
                     for (int task = 0; task < stage.tasks(); task++) {
