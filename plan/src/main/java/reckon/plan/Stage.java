@@ -2,6 +2,8 @@ package reckon.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Work that is split into tasks. Each task runs the steps, in order, on its own rows.
@@ -24,6 +26,15 @@ public record Stage(int id, String name, int tasks, List<List<Split>> splits, Li
 
         /** Computes every column, for the errors that it may raise. */
         record Discard() implements Sink {}
+    }
+
+    /** The source that its scan reads, if it has one. */
+    public OptionalInt source() {
+        return steps.stream()
+                .flatMap(step -> step.body().operators())
+                .flatMapToInt(
+                        operator -> operator instanceof Rel.Scan scan ? IntStream.of(scan.source()) : IntStream.empty())
+                .findFirst();
     }
 
     /** The edges that its tasks read, in ascending order. */

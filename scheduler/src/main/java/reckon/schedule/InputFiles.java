@@ -3,10 +3,9 @@ package reckon.schedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Rel;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
@@ -18,12 +17,8 @@ final class InputFiles {
 
     InputFiles(StagePlan plan, Stage stage) {
         this.stage = stage;
-        this.files = stage.steps().stream()
-                .flatMap(step -> step.body().operators())
-                .flatMap(operator -> operator instanceof Rel.Scan scan ? Stream.of(scan) : Stream.empty())
-                .findFirst()
-                .map(scan -> plan.sources().get(scan.source()).files())
-                .orElse(List.of());
+        OptionalInt source = stage.source();
+        this.files = source.isPresent() ? plan.sources().get(source.getAsInt()).files() : List.of();
     }
 
     /** The machines that hold all of a task's files, or null if every worker can read them. */

@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import reckon.plan.Edge;
@@ -77,23 +78,31 @@ final class RunSummary {
         for (int edge = 0; edge < run.edgeBytes.length; edge++) {
             durableBytes += run.edge(edge).mode() == Edge.Mode.DURABLE ? run.edgeBytes[edge] : 0;
         }
-        List<Task> tasks =
-                run.stages.stream().flatMap(stage -> stage.tasks.stream()).toList();
-        long inputRows = tasks.stream()
-                .mapToLong(
-                        task -> task.result == null ? 0 : task.result.report().inputRows())
-                .sum();
+
         return new RunFigures(
                 run.rounds,
                 waits(run),
-                inputRows,
+                inputRows(run),
                 run.shuffledBytes,
                 durableBytes,
-                tasks.size(),
+                run.stages.stream().mapToInt(stage -> stage.tasks.size()).sum(),
                 started,
                 allMillis / 1000.0,
                 redoneMillis / 1000.0,
                 speculativeMillis / 1000.0);
+    }
+
+    /** A source that several stages scan counts once, so that the figure does not depend on the plan. */
+    private static long inputRows(Run run) {
+        long[] bySource = new long[run.request.plan().sources().size()];
+        for (StageState stage : run.stages) {
+            long rows = stage.tasks.stream()
+                    .mapToLong(task ->
+                            task.result == null ? 0 : task.result.report().inputRows())
+                    .sum();
+            stage.stage.source().ifPresent(source -> bySource[source] = Math.max(bySource[source], rows));
+        }
+        return Arrays.stream(bySource).sum();
     }
 
     private static int waits(Run run) {

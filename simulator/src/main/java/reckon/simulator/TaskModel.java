@@ -78,7 +78,9 @@ final class TaskModel {
             sent.add(new TaskReport.Sent(edge, rows, bytes, value));
         }
         var file = new TaskReport.OutputFile("t", Long.toString(job.attempt()), value, lastNumber);
-        return new TaskReport(0, sent, List.of(file), drawn(job));
+        // Every scan task reads one row.
+        long inputRows = plan.stages().get(job.stage()).splits().isEmpty() ? 0 : 1;
+        return new TaskReport(inputRows, sent, List.of(file), drawn(job));
     }
 
     private List<TaskReport.Drawn> drawn(Job job) {

@@ -62,6 +62,13 @@ final class PlanBuilder {
         return add(tasks, taskSeconds, splits, reads, inputs);
     }
 
+    /** Another stage that reads the same files. */
+    int scanAgain(int stage) {
+        Stage first = stages.get(stage);
+        List<Rel> reads = new ArrayList<>(List.of(new Rel.Scan(first.source().orElseThrow(), List.of())));
+        return add(first.tasks(), first.taskSeconds(), first.splits(), reads);
+    }
+
     private static List<String> holders(int file, int machines, int copies) {
         var random = new SplittableRandom(file);
         return IntStream.concat(IntStream.of(file % machines), random.ints(0, machines))

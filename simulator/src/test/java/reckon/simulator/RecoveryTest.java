@@ -173,6 +173,14 @@ class RecoveryTest {
     }
 
     @Test
+    void aSourceThatIsScannedTwiceCountsOnce() {
+        var plan = new PlanBuilder();
+        plan.scanAgain(plan.scan(12, 0.1, 4, 0));
+        plan.scan(5, 0.1, 4, 0);
+        assertThat(scenario(plan.build()).run().figures().inputRows()).isEqualTo(17);
+    }
+
+    @Test
     void oneFullDiskMovesTheWork() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
                 .at(1, s -> s.faults.fillDisk(s.machine(2), Faults.FOR_GOOD))
