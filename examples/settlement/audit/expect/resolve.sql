@@ -1,12 +1,18 @@
 -- On each reducer, which has all events of its shipments: steps [1], [4] and [5], and sums for [6] to [9].
 
--- A rival, which has no event_type here, matters only where it meets a money event.
-CREATE VIEW contenders AS
-FROM events WHERE event_type IS NOT NULL
-UNION ALL
-FROM events r SEMI JOIN (FROM events WHERE event_type IS NOT NULL) m
-     ON m.shipment_id IS NOT DISTINCT FROM r.shipment_id AND m.leg IS NOT DISTINCT FROM r.leg
-WHERE r.event_type IS NULL AND getvariable('hard')::BOOLEAN;
+-- A rival, which has no event_type here, matters only where it meets a money event. Joining on a hash keeps the
+-- table small, and a rival that passes by chance displaces nothing.
+CREATE TABLE money_keys AS
+SELECT hash(shipment_id, leg) AS key FROM events WHERE event_type IS NOT NULL AND getvariable('hard')::BOOLEAN;
+
+CREATE TABLE rivals AS
+SELECT shipment_id, leg, revision, received_at, event_id
+FROM events SEMI JOIN money_keys ON key = hash(shipment_id, leg)
+WHERE event_type IS NULL AND getvariable('hard')::BOOLEAN;
+
+DROP TABLE money_keys;
+
+CREATE VIEW contenders AS FROM events WHERE event_type IS NOT NULL UNION ALL BY NAME FROM rivals;
 
 CREATE VIEW newest AS
 SELECT * EXCLUDE (revision, received_at, event_id) FROM contenders
