@@ -1,0 +1,56 @@
+# Checking a result that no machine can hold
+
+## The problem
+
+The reference run needs the whole night on one machine, and 30 billion events are 1.6 TB. The machines that hold such a
+night have one core and 4 GiB each, and share only an object store that moves about 1.5 GB/s in all and is slow at small
+requests. That is 3 MB/s for each of 500 machines, so the store is the limit and the cores are not. The check should take
+about 4 minutes for a night and under 1 for each run, and must not share the engine's mistakes.
+
+## The design
+
+Only the chosen design was built. The figures for the other options are arithmetic, for 500 machines.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How do events meet their copies? | One object for each sender, which holds a Parquet file for each of 100 reducers: 500 objects and 50,000 range reads | 500 reducers need 250,000 reads. Two hops need few, but move the 42 GB twice. |
+| How do customers get tiers and totals? | Lines stay on their reducer. Sums for each customer go to 25 owners and on to one leader. | A second shuffle of 1.3 billion lines by customer, where one core gets the largest customer's 58 million. |
+| How is `line_no` known? | It is not computed. The run's own numbers are checked for being 1 to n and in order. | That same second shuffle. |
+| How do shards wait? | The leader polls each sender's small index, and the others poll one object. | Listing a folder from every machine, or one command for each wait. |
+| How does one expectation serve many runs? | Numbers are moved back by the manifest's starts before they are hashed. | Leaving numbers out of the checksum, which would miss two that are swapped. |
+
+"1 to n, each once" needs no sort either. The sum of h(k) - h(k - 1) over the numbers k collapses to h(n) - h(0) only if
+they are exactly 1 to n, and such sums add up over shards. Series and line numbers are both checked so.
+
+On the hard night an event of any type can displace a delivery. Sending every event's key would be about 500 GB. Only
+events on a leg that carries money somewhere can matter, so the shards first agree on those legs, which took 1.3 s.
+That leaves three times the usual bytes (about 860 MB against 280 at 200 million events).
+
+## Measurements
+
+One thread a shard and a folder as the store. The first three rows are from a busy 32-core machine.
+
+| Case | Scan and send | Steps [1], [4], [5] | Whole `expect` |
+|---|---|---|---|
+| 200 million events, 4 shards, 1 reducer | 13 s | 17 s | 47 s |
+| The same, hard, 5 shards | 33 s | 38 s | about 83 s |
+| One shard in all roles: 14 million rows and 6 million customers, as a reducer and the leader have at 30 billion | | 42 s | 158 s, 1.4 GB resident |
+| 1 billion events, 16 shards, beside another 16 | 16 to 19 s | 7 s | 33 s |
+
+From the third row and the store's speed, 500 machines should need a little over 3 minutes. That is an estimate.
+
+At 1 billion events the audit gave "right" both for the reference's output (43,477,165 lines) and for Reckon's second run
+of that night, whose series start elsewhere. That reference was the pipeline with the filter on `event_type` applied
+first, which is equal to the pipeline as written because `event_type` is in the first dedup's key.
+`AuditTest` plants 15 faults in the tables (lost, repeated and changed rows, gaps, swapped numbers, a wrong type) and two in
+the manifest's series, and each is caught.
+
+## What went wrong
+
+- The first hard-night reducer (4240f46) found rivals by a semi join of the wide rows on shipment and leg. It took 78 s at
+  200 million events. At 1 billion, with 32 shards on one disk, the spills filled it. Joining on a
+  table of key hashes takes 38 s and 2 GB. The hard night was not tried again at 1 billion, so it is proven only at 200 million.
+- The first comparison with `run --json` compared JSON trees, and called a right run wrong: the client says `new`
+  where the manifest says `created`. Only a trial with a real cluster's output showed it.
+- A check is as parallel as the run's files. The reference writes its lines as one file, which took one shard 47 s.
+  Reckon's 48 files of lines took 16 shards 4 s.
