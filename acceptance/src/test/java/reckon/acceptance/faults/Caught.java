@@ -26,7 +26,16 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
     }
 
     static Caught atProgress(Trial trial, Job job, Path input, double progress) {
-        return when(trial, job, input, run -> run.path("progress").asDouble() >= progress);
+        Client client = trial.cluster.client(Wait.LIMIT);
+        // Progress can move just as a stage ends, when no attempt is under way.
+        return when(
+                trial,
+                job,
+                input,
+                run -> run.path("progress").asDouble() >= progress
+                        && busy(trial, client, run.path("key").asString())
+                                .findAny()
+                                .isPresent());
     }
 
     /** Once output has been begun. In these pipelines every table depends on the numbering or on the draws. */
@@ -84,7 +93,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
             List<Node> awake =
                     trial.cluster.workers.stream().filter(Node::isAwake).toList();
             trial.faults.pause(awake);
-            List<Node> busy = busy(trial, client, job).filter(counts).toList();
+            List<Node> busy = busy(trial, client, job.key()).filter(counts).toList();
             if (!busy.isEmpty() && run.get().path("state").asString().equals("running")) {
                 return new Caught(trial, job, submission, submission.runId(), busy);
             }
@@ -94,8 +103,8 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
         throw new AssertionError("no run of " + first + " could be caught, so the fault never fired");
     }
 
-    private static Stream<Node> busy(Trial trial, Client client, Job job) {
-        List<String> running = client.get(Client.runPath(job.key()) + "/detail").stream()
+    private static Stream<Node> busy(Trial trial, Client client, String key) {
+        List<String> running = client.get(Client.runPath(key) + "/detail").stream()
                 .flatMap(detail -> detail.path("attempts").valueStream())
                 .map(attempt -> ApiJson.MAPPER.treeToValue(attempt, RunDetail.Attempt.class))
                 .filter(attempt -> attempt.startMillis() >= 0 && attempt.endMillis() < 0)

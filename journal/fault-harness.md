@@ -1,0 +1,65 @@
+# Faults on real processes
+
+The simulator runs the real scheduler and ledger state machine, but not TCP, Ratis, the API, the files or the code that
+joins them. The harness was written from the promises by someone who had written none of those. Every bug that it led to
+lay in such a joint, and each cost time or availability. None gave a wrong row or number.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| How to cut | A network namespace a machine, nftables inside | A proxy acknowledges packets itself and so hides TCP's back-off, which caused two of the bugs below. Nodes also tell each other their own addresses. The rules' counters prove that a cut dropped packets. No proxy was built. |
+| The oracle | Plain DuckDB with a one-line macro for `next_number` | `reckon reference` shares the front end with the engine. For `random()` the reference replays the published draws. |
+| Landing a fault inside a run | Pause all workers, confirm that the run is unfinished, strike, wake the rest | These runs take 1 to 3 s. With free-running clients, faults met only 3 of 6 runs. Beginning two nights just before each episode made that about three quarters. |
+| Seeing a minority commit from outside | Record when each coordinator was certainly alone | A key first sent after all were alone must not be admitted or visible before that ends. Spans are shortened at both ends, so the check can miss but never accuses wrongly. |
+
+## Bugs
+
+| Bug | Found by | Cause | Fix |
+|---|---|---|---|
+| After `coordinator replace`, no run could start once the new member led | `RepairTest` | Workers knocked only on the addresses that they were started with | Coordinators tell workers the members (30b96f7) |
+| A leader cut off from the workers kept leading, and runs failed after 30 s | Reading the hand-over rule after that bug, then two tests that failed | It handed over only if it had once had workers and a run was going | Followers pass on the knocks of stranded workers |
+| Workers came back 25 s after a 31 s cut had ended | A gap in the history of one of those failures | TCP doubles its pauses, up to 120 s, and nothing closed the connection | Receipts, and closing after 12 s without one (d787691) |
+| The ledger had no leader for 54 s after a 58 s cut had ended | `LongCutTest` | The same in Ratis's gRPC connections | Reconnect after 8 s of silence (b972005); ready in 0.3 to 2.4 s since, four times measured |
+| A one-way cut between two workers made a run of about 3 s take 17 s | The leader's log | Each stage discovered the deaf pair anew | A repeated complaint makes one end sit out |
+| `output` denied a published run while the ledger was behind its warehouse | Reading, while writing `RepairTest` | Only admission checked that | It refuses and names the recovery (30b96f7) |
+
+Left as they are, and stated in the promises: `status` shows the old ledger until such a recovery, and a run's `attempts`
+and `redone_seconds` start from nothing under a new leader.
+
+## Wrong guesses
+
+- I took the back-off bug for mended when `LongCutTest` first passed, ready in 3 s. That was luck: a connection that is
+  idle during a cut has no back-off. The next run took 54 s.
+- Random faults led to none of the bugs. They wait for all nodes to be ready before they measure, which hid the back-off,
+  and only one episode in fifteen outlasts the time-outs. Directed tests, and gaps in histories, did better.
+- `attempts > tasks` seemed a sure sign that a kill had cost work. It is not if the victim's attempts were only waiting,
+  or if the leader changed. Tests now choose a worker in the middle of an attempt, or compare file times.
+- Progress is a poor trigger for a run of a few large tasks: ten runs in a row passed 0.6 only at their end, and ten of
+  another pipeline passed 0.1 while no attempt ran. Tests now also wait for a running attempt, or for an open output file.
+
+## Does the check catch anything?
+
+Besides the eleven spoilt histories and warehouses of `PlantedFaultsTest`, three faults were put into the engine once:
+
+| Change | Result |
+|---|---|
+| Status read without going through the log | The history check: two leaders "answered for a majority while alone". The tests' own assertions passed. |
+| A series' stored end one too low | The history check: "INV-0 has a gap or a repeat" |
+| A restarted coordinator votes at once | In `aForgetfulCoordinatorDoesNotHelpALaggingOneToLead` the lagging member led, and its status had lost the published run. The trial was stopped before its final check. |
+
+## Random runs
+
+All on a shared 32-core machine whose load was between 30 and 470, with cuts. A run counts as struck if it was admitted and
+unfinished when a node was killed, paused or cut off. Nights without numbers can be published under two keys.
+
+| Commit | Command | Nights | Published | Runs struck | Faults | Failed other than by `cancel` | Broken promises |
+|---|---|---|---|---|---|---|---|
+| 3c43d5e | `bin/faults 100 100` | 100 | 102 | 81 | 94 | 0 | 0 |
+| aa231b3 | `bin/faults 200 100` | 100 | 109 | 79 | 105 | 0 | 0 |
+| e9b5a18 | `bin/faults 300 60` | 60 | 66 | 45 | 61 | 4 | 0 |
+| b972005 | `bin/faults 400 100` | 100 | 104 | 85 | 115 | 1 | 0 |
+| b972005 | `bin/faults 500 100` | 100 | 105 | 78 | 89 | 0 | 0 |
+
+Such failures said "No worker has been reachable for 30 s"; those of seed 302 came while all workers were dead for 39 s.
+Their keys were published when repeated. The runs of b972005 came after every fix above.
