@@ -64,7 +64,7 @@ final class SampleTable {
                 .mapToObj(i -> "SELECT " + i + " AS \"reckon place\", * FROM read_parquet("
                         + Sql.literal(files.get(i).toString()) + ")")
                 .collect(joining(" UNION ALL "));
-        Databases.execute(database, "CREATE TABLE " + name + " AS " + parts);
+        Databases.execute(database, "CREATE TEMP TABLE " + name + " AS " + parts);
         List<String> texts = source.fields().stream()
                 .filter(field -> field.type().equals(Type.VARCHAR))
                 .map(Source.Field::name)

@@ -1,7 +1,6 @@
 package reckon.sample;
 
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,6 +15,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.planner.Statistics;
 import reckon.sql.Databases;
+import reckon.sql.IdleDatabases;
 
 /**
  * Statistics from a fixed sample of each source, so the same input always gets the same plan. DuckDB evaluates each
@@ -24,11 +24,13 @@ import reckon.sql.Databases;
 public final class SampledStatistics implements Statistics, AutoCloseable {
     private record KeyQuestion(int source, List<Expr> keys, Expr predicate) {}
 
-    private final Connection database;
+    private static final IdleDatabases IDLE = new IdleDatabases();
+
+    private final IdleDatabases.Loan database;
     private final List<SampleTable> tables;
     private final Map<KeyQuestion, Optional<KeySample>> answers = new HashMap<>();
 
-    private SampledStatistics(Connection database, List<SampleTable> tables) {
+    private SampledStatistics(IdleDatabases.Loan database, List<SampleTable> tables) {
         this.database = database;
         this.tables = tables;
     }
@@ -42,11 +44,11 @@ public final class SampledStatistics implements Statistics, AutoCloseable {
                 .distinct()
                 .toList();
         try {
-            Connection database = Databases.open(Databases.Settings.reading(folders));
+            IdleDatabases.Loan database = IDLE.borrow(Databases.Settings.reading(folders));
             try {
                 List<SampleTable> tables = new ArrayList<>();
                 for (int i = 0; i < sources.size(); i++) {
-                    tables.add(SampleTable.load(database, "sample_" + i, sources.get(i), files.get(i)));
+                    tables.add(SampleTable.load(database.connection(), "sample_" + i, sources.get(i), files.get(i)));
                 }
                 return new SampledStatistics(database, tables);
             } catch (SQLException e) {

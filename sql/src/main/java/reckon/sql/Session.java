@@ -11,11 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -29,8 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record Session(Connection connection, int querySeconds) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
-    /** Opening a database takes longer than binding a small pipeline, and several may be bound at once. */
-    private static final Queue<Connection> IDLE = new ArrayBlockingQueue<>(8);
+    private static final IdleDatabases IDLE = new IdleDatabases();
     /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
     private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
     /** DuckDB bounds the depth of what it writes. */
@@ -47,27 +43,14 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
 
     /**
      * Does the work on a new connection to an empty database that can touch no file. The work must create only
-     * temporary objects, which end with the connection, since the database is kept for the next call. After a failure
-     * it is not kept: DuckDB refuses all queries once one has met an internal error.
+     * temporary objects, which end with the connection, since the database is kept for the next call.
      */
     static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
-        try {
-            Connection idle = IDLE.poll();
-            Connection database = idle != null
-                    ? idle
-                    : Databases.open(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""));
-            boolean kept = false;
-            try (Session session =
-                    new Session(database.unwrap(DuckDBConnection.class).duplicate(), Limits.CONSTANT_SECONDS)) {
-                session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
-                T result = work.apply(session);
-                kept = IDLE.offer(database);
-                return result;
-            } finally {
-                if (!kept) {
-                    database.close();
-                }
-            }
+        try (IdleDatabases.Loan loan =
+                IDLE.borrow(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""))) {
+            Session session = new Session(loan.connection(), Limits.CONSTANT_SECONDS);
+            session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
+            return work.apply(session);
         } catch (SQLException e) {
             throw refusal(e);
         }
