@@ -1,7 +1,10 @@
 package reckon.operators;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import reckon.columns.Batch;
+import reckon.columns.BatchStream;
 import reckon.columns.Canonical;
 import reckon.columns.Hashes;
 import reckon.columns.Memory;
@@ -18,10 +21,20 @@ public final class SieveBits {
     /** About one other key in a hundred then passes. */
     private static final int BITS_PER_KEY = 12;
 
+    /** With more keys than a slice of 64 MB is made for, more rows pass. */
+    private static final int MOST_WORDS = 1 << 23;
+
+    /** Up to this many keys are counted exactly, and more are estimated to within a percent. */
+    private static final int MOST_SAMPLED_KEYS = 1 << 16;
+
     private final Canonical keys;
     private final int task;
     private final int tasks;
-    private final HashCounts hashes = new HashCounts();
+
+    /** The distinct hashes that are in the sample: one in {@code 2 ^ halvings}, whatever the order of the rows. */
+    private HashCounts sample = new HashCounts();
+
+    private int halvings;
 
     /** The task must get the rows that a hash of exactly the keys sends to it. */
     public SieveBits(Rel.SieveBits rel, int task, int tasks) {
@@ -30,18 +43,45 @@ public final class SieveBits {
         this.tasks = tasks;
     }
 
+    /** Only counts the keys. */
     public void add(Batch batch) {
-        hashes.add(Hashes.ofRows(keys.of(batch)));
+        keepSampled(Hashes.ofRows(keys.of(batch)));
+        while (sample.size() > MOST_SAMPLED_KEYS) {
+            long[] hashes =
+                    IntStream.range(0, sample.size()).mapToLong(sample::hash).toArray();
+            sample = new HashCounts();
+            halvings++;
+            keepSampled(hashes);
+        }
     }
 
-    /** One row. */
-    public Batch finish() {
-        int words = (int) ((long) hashes.size() * BITS_PER_KEY / Long.SIZE + 1);
+    private void keepSampled(long[] hashes) {
+        int count = 0;
+        for (long hash : hashes) {
+            hashes[count] = hash;
+            count += Long.numberOfLeadingZeros(Hashes.mix(hash)) >= halvings ? 1 : 0;
+        }
+        sample.add(Arrays.copyOf(hashes, count));
+    }
+
+    /**
+     * One row.
+     *
+     * @param rows all that were added, once more
+     */
+    public Batch finish(BatchStream rows) {
+        int words = (int) Math.min(MOST_WORDS, ((long) sample.size() << halvings) * BITS_PER_KEY / Long.SIZE + 1);
         byte[] slice = new byte[HEADER_BYTES + words * Long.BYTES];
         Memory.putLong(slice, 0, task);
         Memory.putLong(slice, Long.BYTES, tasks);
-        for (int entry = 0; entry < hashes.size(); entry++) {
-            long hash = hashes.hash(entry);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            set(Hashes.ofRows(keys.of(batch)), slice, words);
+        }
+        return new Batch(1, List.of(new Vector.Bytes(slice, new int[] {0, slice.length}, null)));
+    }
+
+    private void set(long[] hashes, byte[] slice, int words) {
+        for (long hash : hashes) {
             if (Hashes.partition(hash, tasks) != task) {
                 // A sieve would look for this key in another slice, and drop its rows.
                 throw new IllegalStateException("The rows of a sieve's summary are not partitioned by its keys");
@@ -49,7 +89,6 @@ public final class SieveBits {
             int at = HEADER_BYTES + wordOf(hash, words) * Long.BYTES;
             Memory.putLong(slice, at, Memory.getLong(slice, at) | bitsOf(hash));
         }
-        return new Batch(1, List.of(new Vector.Bytes(slice, new int[] {0, slice.length}, null)));
     }
 
     static int wordOf(long hash, int words) {

@@ -167,7 +167,7 @@ final class ColumnsBenchmark {
         Batch bits = time("build a sieve", () -> {
             SieveBits builder = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, key), key, key.getFirst()), 0, 1);
             keys.forEach(builder::add);
-            return builder.finish();
+            return builder.finish(Batches.stream(keys));
         });
         timeFilter("sieve", new Sieve(key, Batches.stream(List.of(bits))));
         Expr type = named("event_type").getFirst().ref();

@@ -127,6 +127,17 @@ class StreamingOperatorsTest {
     }
 
     @Test
+    void aSliceOfTooManyKeysToCountIsSizedAlikeInAnyOrderAndLosesNone() {
+        List<Column> keys = List.of(NUMBER);
+        List<Batch> rows = List.of(numbers(0, 300_000), numbers(200_000, 1_000_000), numbers(5, 10));
+        Sieve sieve = new Sieve(keys, Batches.stream(slices(keys, keys, rows, 1)));
+        assertThat(sieve.sizeInBytes())
+                .isBetween(1_470_000L, 1_530_000L)
+                .isEqualTo(new Sieve(keys, Batches.stream(slices(keys, keys, rows.reversed(), 1))).sizeInBytes());
+        assertThat(sieve.select(numbers(0, 1_000_000), new int[1_000_000])).isEqualTo(1_000_000);
+    }
+
+    @Test
     void aSieveRefusesASummaryThatWouldLoseRows() {
         List<Column> keys = List.of(NUMBER);
         List<Batch> slices = slices(keys, keys, List.of(numbers(0, 100)), 3);
@@ -135,7 +146,8 @@ class StreamingOperatorsTest {
 
         SieveBits unpartitioned = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, keys), keys, RESULT), 0, 3);
         unpartitioned.add(numbers(0, 100));
-        assertThatThrownBy(unpartitioned::finish).hasMessageContaining("not partitioned");
+        assertThatThrownBy(() -> unpartitioned.finish(Batches.stream(List.of(numbers(0, 100)))))
+                .hasMessageContaining("not partitioned");
     }
 
     /** Last task first. */
@@ -149,7 +161,7 @@ class StreamingOperatorsTest {
         for (int task = 0; task < tasks; task++) {
             SieveBits bits = new SieveBits(new Rel.SieveBits(new Rel.Receive(0, columns), keys, RESULT), task, tasks);
             ports.batches(task).forEach(bits::add);
-            slices.addFirst(bits.finish());
+            slices.addFirst(bits.finish(Batches.stream(ports.batches(task))));
         }
         return slices;
     }

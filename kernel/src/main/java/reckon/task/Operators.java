@@ -112,7 +112,11 @@ final class Operators {
 
     private BatchStream summarise(Rel.SieveBits rel) {
         SieveBits bits = new SieveBits(rel, attempt.task(), attempt.stage().tasks());
-        Streams.forEach(open(rel.input()), bits::add);
-        return Batches.stream(List.of(bits.finish()));
+        HeldRows rows = task.hold();
+        Streams.forEach(open(rel.input()), batch -> {
+            bits.add(batch);
+            rows.add(batch);
+        });
+        return Batches.stream(List.of(bits.finish(task.whileWanted(rows.take()))));
     }
 }
