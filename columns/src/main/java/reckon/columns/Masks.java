@@ -79,6 +79,14 @@ final class Masks {
             // Most strings differ from a constant in their length alone.
             return equalTo(strings, rows, Arrays.copyOfRange(word.data(), word.offsets()[0], word.offsets()[1]));
         }
+        if (leftStep == 1
+                && rightStep == 1
+                && left instanceof Longs(long[] first, boolean[] firstNulls)
+                && right instanceof Longs(long[] second, boolean[] secondNulls)
+                && firstNulls == null
+                && secondNulls == null) {
+            return compare(outcomes, first, second, rows);
+        }
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
             mask[i] = outcome(outcomes, Integer.signum(Values.compare(left, i * leftStep, right, i * rightStep)));
@@ -91,7 +99,15 @@ final class Masks {
         long[] values = left.values();
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
-            mask[i] = outcome(outcomes, sign(values[i], right));
+            mask[i] = outcome(outcomes, values[i], right);
+        }
+        return mask;
+    }
+
+    private static byte[] compare(int outcomes, long[] left, long[] right, int rows) {
+        byte[] mask = new byte[rows];
+        for (int i = 0; i < rows; i++) {
+            mask[i] = outcome(outcomes, left[i], right[i]);
         }
         return mask;
     }
@@ -118,10 +134,12 @@ final class Masks {
                 || (data[at] == part[0] && Arrays.equals(data, at, at + part.length, part, 0, part.length));
     }
 
-    /** Without a branch, which unsorted data would defeat. The halves cannot overflow; the last bits break ties. */
-    private static int sign(long left, long right) {
-        long halves = (left >> 1) - (right >> 1);
-        return Long.signum(2L * Long.signum(halves) + (left & 1) - (right & 1));
+    /** Without a branch, which unsorted data would defeat, and in steps that the compiler can vectorise. */
+    private static byte outcome(int outcomes, long left, long right) {
+        long difference = left - right;
+        long less = (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+        long unequal = (difference | -difference) >>> 63;
+        return (byte) ((less & outcomes) | (~unequal & (outcomes >> 1) & 1) | ((unequal ^ less) & (outcomes >> 2)));
     }
 
     private static byte outcome(int outcomes, int sign) {

@@ -165,6 +165,13 @@ final class Snappy extends ByteCursor {
         }
         int to = reserve(length);
         int from = to - (int) distance;
+        if (distance >= Long.BYTES && written <= outputEnd - Long.BYTES) {
+            // A value that repeats, as a sorted key does, is many copies too short for arraycopy.
+            for (int at = 0; at < length; at += Long.BYTES) {
+                putLong(output, to + at, longAt(output, from + at));
+            }
+            return;
+        }
         // A copy may overlap its own output; each round then doubles what can be copied at once.
         while (to < written) {
             int step = Math.min(to - from, written - to);

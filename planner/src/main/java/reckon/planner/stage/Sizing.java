@@ -8,6 +8,10 @@ final class Sizing {
     private static final double LEAST_ROWS_PER_TASK = 125_000;
 
     private static final double LEAST_SCAN_TASK_SECONDS = 0.03;
+
+    /** Narrow columns are quick to read, but their rows are then joined or sent, and the whole run waits for that. */
+    private static final double MOST_ROWS_WHILE_SLOTS_IDLE = 350_000;
+
     private static final int SCAN_TASKS_PER_SLOT = 10;
 
     /** Several, so that the partitions of a lost worker are redone side by side and a slow worker can shed some. */
@@ -62,7 +66,9 @@ final class Sizing {
     int scanTasks(double rows, double seconds) {
         return options.rowsPerTask() > 0
                 ? forced(rows)
-                : wholeWaves(Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * SCAN_TASKS_PER_SLOT));
+                : wholeWaves(Math.max(
+                        Math.min(rows / MOST_ROWS_WHILE_SLOTS_IDLE, slots),
+                        Math.min(seconds / LEAST_SCAN_TASK_SECONDS, (double) slots * SCAN_TASKS_PER_SLOT)));
     }
 
     boolean fitsEveryTask(double bytes) {
