@@ -150,6 +150,20 @@ class CommandsTest {
     }
 
     @Test
+    void inputThatIsScannedTwiceCountsOnce() {
+        String sql = """
+                CREATE TABLE low AS FROM read_parquet('orders/*.parquet') WHERE id < 15;
+                CREATE TABLE high AS SELECT amount FROM read_parquet('orders/*.parquet') WHERE id > 25;
+                """;
+        assertThat(cluster.run("two-scans", sql, "--plan", "naive")
+                        .expect(0)
+                        .json()
+                        .path("input_rows")
+                        .asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
     void aFailedCheckPublishesNothing() {
         String check = "SELECT error('lines: ' || count(*)) FROM invoices HAVING count(*) <> 4;";
         assertThat(cluster.run("checked", NUMBERED + check, "--set", "series=CHECKED")
