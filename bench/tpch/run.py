@@ -42,6 +42,7 @@ class Workload:
         sql = sql.replace(
             "* 0.0001", f"* {0.0001 / scale:.10f}"
         )  # query 11's share depends on the scale
+        sql = re.sub(r"decimal '([\d.]+)'", r"\1", sql)  # Spark has no such literal
         for kind, name, query in STATEMENT.findall(sql):
             # Reckon's tables have no order, so the others need not sort theirs either.
             unordered = re.sub(r"\nORDER BY [\w, ]+\Z", "", query)
