@@ -12,9 +12,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import tools.jackson.databind.JsonNode;
 
 /** What the commands promise to scripts. Each test has keys and series of its own. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("CommandsTest")
 class CommandsTest {
     private static final String NUMBERED = """
             CREATE TABLE invoices AS

@@ -7,8 +7,13 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.Installation;
 
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("ReleaseTest")
 class ReleaseTest {
     @Test
     void theArchiveRunsTheDemoOutsideTheCheckout(@TempDir Path folder) throws Exception {

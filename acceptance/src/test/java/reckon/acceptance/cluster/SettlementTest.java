@@ -15,10 +15,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** The example from generated input to published invoices, on real processes. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("SettlementTest")
 class SettlementTest {
     private static final Path SETTLEMENT = Installation.home().resolve("examples/settlement/settlement.sql");
     private static final String DAY = "day=2027-01-04";

@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.api.ApiServer;
 import reckon.api.Route;
 import reckon.client.Client;
@@ -34,6 +37,8 @@ import reckon.web.WebPage;
 import tools.jackson.databind.JsonNode;
 
 /** The page in headless Chromium, and the metrics. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("WebPageTest")
 class WebPageTest {
     private static final String KEY = "<b>night & day";
     private static final String SLOW = """
