@@ -98,10 +98,12 @@ record AggregateReader(Context context, JsonNode node) {
             throw new Untranslatable("EXPORT_STATE");
         }
         String function = Nodes.function(call);
-        List<Expr> arguments =
-                Nodes.list(call, "children").stream().map(scope::argument).toList();
         boolean distinct = Nodes.text(call, "aggregate_type").equals("DISTINCT");
         List<SortKey> order = scope.order(call.path("order_bys").path("orders"));
+        List<Expr> sortedBy = distinct ? order.stream().map(key -> key.column().ref()).toList() : List.of();
+        List<Expr> arguments = Nodes.list(call, "children").stream()
+                .map(child -> argument(child, scope, sortedBy))
+                .toList();
         if (order.isEmpty() && showsOrder(function)) {
             // With DISTINCT, only the arguments can order the values.
             order = inputOrder.stream()
@@ -109,8 +111,23 @@ record AggregateReader(Context context, JsonNode node) {
                             key -> !distinct || arguments.contains(key.column().ref()))
                     .toList();
         }
+        if (distinct && arguments.stream().allMatch(argument -> argument.reads().isEmpty())) {
+            // One value has no order, and DuckDB would not see that the sort key's column is the argument.
+            order = List.of();
+        }
         Column result = context.columns().create(Scope.label(call), Types.of(call));
         return new AggregateCall(result, function, arguments, distinct, filter(call.path("filter"), scope), order);
+    }
+
+    /** In {@code string_agg(DISTINCT n ORDER BY n)} DuckDB must find n among the arguments, and adds the cast again. */
+    private static Expr argument(JsonNode child, Scope scope, List<Expr> sortedBy) {
+        if (!sortedBy.isEmpty() && Nodes.type(child).equals("OPERATOR_CAST") && !sortedBy.contains(scope.argument(child))) {
+            Expr uncast = scope.argument(Nodes.child(child, 0));
+            if (sortedBy.contains(uncast)) {
+                return uncast;
+            }
+        }
+        return scope.argument(child);
     }
 
     static Expr filter(JsonNode filter, Scope scope) {

@@ -181,6 +181,10 @@ SELECT id, n FROM l ASOF LEFT JOIN (SELECT x, y, min(z) AS n FROM r GROUP BY ALL
 SELECT l.id, m.id, m.li FROM l ASOF JOIN (FROM l WHERE id % 2 = 0) m ON l.t < m.t AND l.a = m.a
 SELECT count(*) FROM l ASOF JOIN (SELECT DISTINCT x AS a FROM r) USING (a)
 
+-- Distinct values in order
+SELECT a, string_agg(DISTINCT upper('x'), ',' ORDER BY upper('x')) FROM l GROUP BY a
+SELECT a, string_agg(DISTINCT id, ',' ORDER BY id DESC), string_agg(DISTINCT t::DATE ORDER BY t::DATE) FROM l GROUP BY a
+
 -- A repeated correlation
 SELECT id, b NOT IN (SELECT y FROM r WHERE a = x AND a = x) FROM l
 

@@ -68,7 +68,10 @@ final class Calls {
                                 + ")",
                         any.family());
             case 3 -> new Term("string_agg(" + text + ", '|'" + order + ")", Family.TEXT);
-            case 4 -> new Term("string_agg(DISTINCT " + text + ", '|' ORDER BY " + text + ")", Family.TEXT);
+            case 4 -> {
+                String value = dice.of(text, values.of(Family.INTEGER).sql() + " % 9");
+                yield new Term("string_agg(DISTINCT " + value + ", '|' ORDER BY " + value + ")", Family.TEXT);
+            }
             default -> new Term("list(" + values.of(Family.INTEGER).sql() + order + ")", Family.LIST);
         };
     }

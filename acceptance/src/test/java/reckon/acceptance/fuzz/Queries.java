@@ -31,7 +31,7 @@ final class Queries {
     private Table query(int depth) {
         Table first = source(depth);
         int otherDepth = depth > 0 && dice.percent(25) ? 1 : 0;
-        return switch (dice.below(27)) {
+        return switch (dice.below(31)) {
             case 0 ->
                 first.withSql(
                         "SELECT * FROM " + first.sql() + " WHERE " + over(first).predicate());
@@ -49,6 +49,7 @@ final class Queries {
             case 23 -> joins.rankedLookUp(first, source(0));
             case 24 -> dedup(aliased(script.anyInput()));
             case 25 -> inOrderOfSubquery(aliased(first));
+            case 26, 27, 28, 29 -> new Idioms(script, first).any(source(0));
             default -> cleaned(aliased(first));
         };
     }
@@ -212,7 +213,15 @@ final class Queries {
                 ? "next_number('" + name + "', row_number() OVER (" + order + "))"
                 : "next_number('" + name + "' || " + part + ", row_number() OVER (PARTITION BY " + part + " " + order
                         + "))";
-        return keeping(table, List.of(new Term(number, Family.INTEGER)), from(table));
+        Table numbered = keeping(table, List.of(new Term(number, Family.INTEGER)), from(table));
+        if (dice.percent(60)) {
+            return numbered;
+        }
+        // Two outputs that share the rows between them, which only a check at run time can tell.
+        Table view = script.share("VIEW", numbered);
+        String test = over(view).predicate();
+        script.share("TABLE", view.withSql("FROM " + view.sql() + " WHERE " + test));
+        return view.withSql("FROM " + view.sql() + " WHERE " + test + " IS NOT TRUE");
     }
 
     /** Spoils a column of digits in some rows, removes those rows in a later step, and then casts the column. */

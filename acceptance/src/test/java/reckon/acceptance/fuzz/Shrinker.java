@@ -6,6 +6,8 @@ import java.util.regex.Pattern;
 
 /** Looks for fewer statements and fewer rules that still show a fault. */
 final class Shrinker {
+    private static final String GAP = "would have a gap";
+
     private final Judge judge;
     private final Setting other;
     private RandomPipeline pipeline;
@@ -62,7 +64,8 @@ final class Shrinker {
     private boolean adopt(RandomPipeline smaller, Setting plainer) {
         Judge.Verdict found =
                 judge.judge(smaller, plainer, verdict.outcome() == Judge.Outcome.DIFFERS ? other : plainer);
-        if (found.outcome() != verdict.outcome()) {
+        // Without one of its outputs, a pipeline may rightly fail for a gap in its numbers.
+        if (found.outcome() != verdict.outcome() || found.detail().contains(GAP) != verdict.detail().contains(GAP)) {
             return false;
         }
         pipeline = smaller;

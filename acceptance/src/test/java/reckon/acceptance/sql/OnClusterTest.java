@@ -140,7 +140,7 @@ class OnClusterTest {
                 md5(i::TEXT) AS note""");
         cluster.write("names", 4, 1_500_000, "i AS k, md5(i::TEXT) AS name");
         cluster.check(
-                "CREATE TABLE named AS FROM 'facts/*.parquet' LEFT JOIN 'names/*.parquet' USING (k)",
+                "CREATE TABLE named AS FROM 'facts/*.parquet' f LEFT JOIN 'names/*.parquet' n USING (k)",
                 "broadcast-joins");
     }
 
