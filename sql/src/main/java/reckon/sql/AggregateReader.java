@@ -100,7 +100,8 @@ record AggregateReader(Context context, JsonNode node) {
         String function = Nodes.function(call);
         boolean distinct = Nodes.text(call, "aggregate_type").equals("DISTINCT");
         List<SortKey> order = scope.order(call.path("order_bys").path("orders"));
-        List<Expr> sortedBy = distinct ? order.stream().map(key -> key.column().ref()).toList() : List.of();
+        List<Expr> sortedBy =
+                distinct ? order.stream().map(key -> key.column().ref()).toList() : List.of();
         List<Expr> arguments = Nodes.list(call, "children").stream()
                 .map(child -> argument(child, scope, sortedBy))
                 .toList();
@@ -121,7 +122,9 @@ record AggregateReader(Context context, JsonNode node) {
 
     /** In {@code string_agg(DISTINCT n ORDER BY n)} DuckDB must find n among the arguments, and adds the cast again. */
     private static Expr argument(JsonNode child, Scope scope, List<Expr> sortedBy) {
-        if (!sortedBy.isEmpty() && Nodes.type(child).equals("OPERATOR_CAST") && !sortedBy.contains(scope.argument(child))) {
+        if (!sortedBy.isEmpty()
+                && Nodes.type(child).equals("OPERATOR_CAST")
+                && !sortedBy.contains(scope.argument(child))) {
             Expr uncast = scope.argument(Nodes.child(child, 0));
             if (sortedBy.contains(uncast)) {
                 return uncast;

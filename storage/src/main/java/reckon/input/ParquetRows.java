@@ -11,8 +11,10 @@ import reckon.parquet.Workspace;
 
 /** Rows that our own Parquet reader decodes, while the store fetches the next row group. */
 final class ParquetRows implements FileRows {
-    /** Keeps a window of very wide rows small. */
-    private static final long MAX_WINDOW_STORED_BYTES = 16 << 20;
+    /** Narrower rows fill whole windows, which is faster. */
+    private static final long WIDE_ROW_BYTES = 200;
+    /** A batch is copied a few times on its way out of a task, and the smallest heap has under 100 MB. */
+    private static final long WIDE_WINDOW_BYTES = 2 << 20;
 
     private final OpenFile file;
     private final List<RowGroup> groups = new ArrayList<>();
@@ -73,12 +75,9 @@ final class ParquetRows implements FileRows {
         for (ParquetColumn column : columns) {
             readers.add(new ColumnReader(file, group, column, workspace));
         }
-        long bytes = 1;
-        for (ByteRange range : rangesOf(group, columns)) {
-            bytes += range.length();
-        }
         groupRows = group.rows();
-        maxWindowRows = (long) Math.max(1, (double) groupRows * MAX_WINDOW_STORED_BYTES / bytes);
+        long rowBytes = columns.stream().mapToLong(group::uncompressedBytes).sum() / Math.max(1, groupRows);
+        maxWindowRows = rowBytes < WIDE_ROW_BYTES ? groupRows : Math.max(1, WIDE_WINDOW_BYTES / rowBytes);
         endRow = 0;
     }
 

@@ -36,10 +36,16 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
             return Optional.ofNullable(column.flat())
                     .flatMap(chunks.get(column.firstLeaf()).bounds()::of);
         }
+
+        public long uncompressedBytes(ParquetColumn column) {
+            return chunks.subList(column.firstLeaf(), column.firstLeaf() + column.leaves()).stream()
+                    .mapToLong(Chunk::uncompressedBytes)
+                    .sum();
+        }
     }
 
     /** The pages of one leaf column in one row group. */
-    public record Chunk(int codec, ByteRange range, Bounds bounds) {}
+    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes) {}
 
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
@@ -140,6 +146,7 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
 
     private static Chunk chunk(Thrift thrift) {
         int codec = 0;
+        long uncompressed = 0;
         long length = 0;
         long data = 0;
         long dictionary = 0;
@@ -147,6 +154,7 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
                 case 4 -> codec = thrift.integer();
+                case 6 -> uncompressed = thrift.zigzag();
                 case 7 -> length = thrift.zigzag();
                 case 9 -> data = thrift.zigzag();
                 case 11 -> dictionary = thrift.zigzag();
@@ -162,6 +170,6 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         if (start < 0 || length < 0) {
             throw new MalformedParquetException("a column has a negative offset or size");
         }
-        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds);
+        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds, uncompressed);
     }
 }

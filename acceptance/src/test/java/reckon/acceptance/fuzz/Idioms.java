@@ -39,7 +39,9 @@ final class Idioms {
         return script.select(
                 List.of(
                         key,
-                        new Term("sum(" + sum + ") OVER (" + dice.maybe(50, "ORDER BY " + key.sql()) + ")", number.family()),
+                        new Term(
+                                "sum(" + sum + ") OVER (" + dice.maybe(50, "ORDER BY " + key.sql()) + ")",
+                                number.family()),
                         new Term("rank() OVER (ORDER BY " + sum + " DESC)", Family.INTEGER)),
                 table.sql() + " GROUP BY " + key.sql()
                         + dice.maybe(40, " HAVING count(*) > (SELECT count(*) / 20 FROM " + table.sql() + ")"),
@@ -66,9 +68,13 @@ final class Idioms {
     private Table pivot() {
         Term number = values.summable();
         return script.select(
-                List.of(new Term("k", key.family()), new Term("\"0\"", number.family()), new Term("\"1\"", number.family())),
-                "(PIVOT (SELECT " + key.sql() + " AS k, " + values.of(Family.INTEGER).sql() + " % 3 AS p, " + number.sql()
-                        + " AS v FROM " + table.sql() + ") ON p IN (0, 1) USING " + dice.of("sum", "max") + "(v) GROUP BY k)",
+                List.of(
+                        new Term("k", key.family()),
+                        new Term("\"0\"", number.family()),
+                        new Term("\"1\"", number.family())),
+                "(PIVOT (SELECT " + key.sql() + " AS k, "
+                        + values.of(Family.INTEGER).sql() + " % 3 AS p, " + number.sql() + " AS v FROM " + table.sql()
+                        + ") ON p IN (0, 1) USING " + dice.of("sum", "max") + "(v) GROUP BY k)",
                 List.of(),
                 table.mostRows());
     }
@@ -76,8 +82,10 @@ final class Idioms {
     private Table unpivot() {
         return script.select(
                 List.of(new Term("k", key.family()), new Term("n", Family.TEXT), new Term("v", Family.INTEGER)),
-                "(UNPIVOT (SELECT " + key.sql() + " AS k, " + values.of(Family.INTEGER).sql() + " AS x, "
-                        + values.of(Family.INTEGER).sql() + " AS y FROM " + table.sql() + ") ON x, y INTO NAME n VALUE v)",
+                "(UNPIVOT (SELECT " + key.sql() + " AS k, "
+                        + values.of(Family.INTEGER).sql() + " AS x, "
+                        + values.of(Family.INTEGER).sql() + " AS y FROM " + table.sql()
+                        + ") ON x, y INTO NAME n VALUE v)",
                 List.of(),
                 2 * table.mostRows());
     }
@@ -90,11 +98,11 @@ final class Idioms {
                 List.of(new Term("k", key.family()), new Term("v", value.family())),
                 name + " o WHERE "
                         + dice.of(
-                                "v = (SELECT max(v) FROM %s i WHERE i.k = o.k)",
-                                "NOT EXISTS (FROM %s i WHERE i.k = o.k AND i.v > o.v)",
-                                "v >= ALL (SELECT v FROM %s i WHERE i.k IS NOT DISTINCT FROM o.k)",
-                                "(SELECT count(*) FROM (SELECT DISTINCT v FROM %s i WHERE i.k = o.k AND i.v > o.v)) < 2",
-                                "v IN (SELECT v FROM %s i WHERE i.k = o.k QUALIFY rank() OVER (ORDER BY v) = 1)")
+                                        "v = (SELECT max(v) FROM %s i WHERE i.k = o.k)",
+                                        "NOT EXISTS (FROM %s i WHERE i.k = o.k AND i.v > o.v)",
+                                        "v >= ALL (SELECT v FROM %s i WHERE i.k IS NOT DISTINCT FROM o.k)",
+                                        "(SELECT count(*) FROM (SELECT DISTINCT v FROM %s i WHERE i.k = o.k AND i.v > o.v)) < 2",
+                                        "v IN (SELECT v FROM %s i WHERE i.k = o.k QUALIFY rank() OVER (ORDER BY v) = 1)")
                                 .formatted(name),
                 List.of(),
                 table.mostRows());
@@ -109,10 +117,14 @@ final class Idioms {
         String once = "(SELECT " + far.of(key.family()).sql() + " AS k, " + found.sql() + " AS v FROM " + other.sql()
                 + " QUALIFY count(*) OVER (PARTITION BY k) = 1)";
         Term value = new Term(
-                "(SELECT v FROM " + once + " WHERE k = " + key.sql() + dice.maybe(30, " AND " + values.predicate()) + ")",
+                "(SELECT v FROM " + once + " WHERE k = " + key.sql() + dice.maybe(30, " AND " + values.predicate())
+                        + ")",
                 found.family());
         return script.select(
-                Script.concat(dice.some(table.columns(), 1, 4), List.of(value)), table.sql(), List.of(), table.mostRows());
+                Script.concat(dice.some(table.columns(), 1, 4), List.of(value)),
+                table.sql(),
+                List.of(),
+                table.mostRows());
     }
 
     /** The innermost query reads a column of the outermost. */
@@ -127,7 +139,8 @@ final class Idioms {
                         + middleValues.of(key.family()).sql() + " = " + key.sql() + " AND "
                         + middleValues.of(Family.INTEGER).sql() + dice.of(" IN", " NOT IN") + " (SELECT "
                         + innerValues.of(Family.INTEGER).sql() + " FROM " + inner.sql() + " WHERE "
-                        + innerValues.of(Family.TEXT).sql() + " = " + values.of(Family.TEXT).sql() + "))",
+                        + innerValues.of(Family.TEXT).sql() + " = "
+                        + values.of(Family.TEXT).sql() + "))",
                 List.of(),
                 table.mostRows());
     }
@@ -135,10 +148,14 @@ final class Idioms {
     private Table windowInItsOwnOrder() {
         Term value = values.any();
         Term call = new Term(
-                dice.of("first_value(", "last_value(", "first(") + value.sql() + " ORDER BY " + values.totalOrder(table.key())
-                        + ") OVER (" + calls.partition() + dice.maybe(60, "ORDER BY " + values.partialOrder()) + ")",
+                dice.of("first_value(", "last_value(", "first(") + value.sql() + " ORDER BY "
+                        + values.totalOrder(table.key()) + ") OVER (" + calls.partition()
+                        + dice.maybe(60, "ORDER BY " + values.partialOrder()) + ")",
                 value.family());
         return script.select(
-                Script.concat(dice.some(table.columns(), 1, 4), List.of(call)), table.sql(), List.of(), table.mostRows());
+                Script.concat(dice.some(table.columns(), 1, 4), List.of(call)),
+                table.sql(),
+                List.of(),
+                table.mostRows());
     }
 }

@@ -65,7 +65,8 @@ final class Shrinker {
         Judge.Verdict found =
                 judge.judge(smaller, plainer, verdict.outcome() == Judge.Outcome.DIFFERS ? other : plainer);
         // Without one of its outputs, a pipeline may rightly fail for a gap in its numbers.
-        if (found.outcome() != verdict.outcome() || found.detail().contains(GAP) != verdict.detail().contains(GAP)) {
+        if (found.outcome() != verdict.outcome()
+                || found.detail().contains(GAP) != verdict.detail().contains(GAP)) {
             return false;
         }
         pipeline = smaller;
