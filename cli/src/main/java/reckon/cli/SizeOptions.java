@@ -30,7 +30,7 @@ final class SizeOptions {
                 size.workers() / workersPerMachine,
                 size.workers(),
                 size.workers() * size.slots(),
-                Sizes.bytes(size.workerMemory()) / size.slots());
+                MemorySplit.plannedBytesPerSlot(Sizes.bytes(size.workerMemory()), size.slots()));
     }
 
     Layout.Size orElse(Layout.Size usual) {

@@ -26,6 +26,13 @@ public record MemorySplit(
     private static final long FIXED_BYTES = 200L << 20;
     /** This is slow, and a wide sort or aggregate may not fit. With less, not even a small task would. */
     private static final long LEAST_BYTES_PER_SLOT = 90L << 20;
+    /** A quarter of a small heap would not hold the worker's own objects and a few batches of wide rows. */
+    private static final long LEAST_SPARE_HEAP_BYTES = 56L << 20;
+
+    /** What the planner may count on. It allows for the fixed part as a share, which is too little in a small worker. */
+    public static long plannedBytesPerSlot(long workerBytes, int slots) {
+        return Math.min(workerBytes, Math.max(LEAST_BYTES_PER_SLOT, workerBytes - FIXED_BYTES) * 5 / 4) / slots;
+    }
 
     public static MemorySplit of(long workerBytes, int slots) {
         long leastBytes = FIXED_BYTES + slots * LEAST_BYTES_PER_SLOT;
@@ -37,7 +44,7 @@ public record MemorySplit(
         }
         long heapBytes = (workerBytes - FIXED_BYTES) * 70 / 100;
         long duckBytes = (workerBytes - FIXED_BYTES - heapBytes) * 80 / 100;
-        return new MemorySplit(
-                heapBytes, heapBytes / 4, heapBytes * 15 / 100, heapBytes * 35 / 100 / slots, duckBytes / slots);
+        long shared = Math.clamp(heapBytes - LEAST_SPARE_HEAP_BYTES, heapBytes / 3, heapBytes * 3 / 4);
+        return new MemorySplit(heapBytes, shared / 3, shared / 5, shared * 7 / 15 / slots, duckBytes / slots);
     }
 }

@@ -19,6 +19,7 @@ import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
+import reckon.task.MemorySplit;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
 final class ClusterPlanning {
@@ -55,7 +56,7 @@ final class ClusterPlanning {
                 workers.size(),
                 workers.stream().mapToInt(WorkerInfo::slots).sum(),
                 workers.stream()
-                        .mapToLong(worker -> worker.memoryBytes() / worker.slots())
+                        .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
                         .min()
                         .orElseThrow());
         takeTurn();

@@ -221,7 +221,7 @@ final class Queries {
         Table view = script.share("VIEW", numbered);
         String test = over(view).predicate();
         script.share("TABLE", view.withSql("FROM " + view.sql() + " WHERE " + test));
-        return view.withSql("FROM " + view.sql() + " WHERE " + test + " IS NOT TRUE");
+        return view.withSql("FROM " + view.sql() + " WHERE (" + test + ") IS NOT TRUE");
     }
 
     /** Spoils a column of digits in some rows, removes those rows in a later step, and then casts the column. */

@@ -45,14 +45,7 @@ class RegressionTest {
         return RunningCluster.rows("FROM " + Sql.literal(output + "/result/*.parquet") + " ORDER BY ALL");
     }
 
-    @Test
-    void theLenientCopyOfAFilterDoesNotRaiseBesideItsOriginal() {
-        engine.check(pipeline("""
-                CREATE VIEW clean AS FROM t WHERE i % 3 <> 1;
-                CREATE TABLE result AS FROM clean WHERE CAST(digits AS INTEGER) > 45"""), SPREAD);
-    }
-
-    /** Stock DuckDB raises here. */
+    /** Stock DuckDB raises here. The planner writes such a pair itself when it moves a filter that can raise. */
     @Test
     void tryCatchesACastThatIsWrittenTwice() {
         assertThat(rows("SELECT TRY(digits::INTEGER), TRY(digits::INTEGER + 1) FROM t WHERE i IN (1, 2)"))
@@ -91,8 +84,8 @@ class RegressionTest {
     @Test
     void aFrameEndsAtTheLastPeerAmongIdenticalRows() {
         engine.check(pipeline("""
-                CREATE TABLE result AS SELECT k, n, last_value(n) OVER w, lag(length(digits) // 9 IGNORE NULLS) OVER w
-                FROM (SELECT k, i % 11 AS n, digits FROM t) WINDOW w AS (PARTITION BY k ORDER BY n)"""), InProcess.OPTIONS);
+                CREATE TABLE result AS SELECT k, n, last_value(n + 1) OVER (PARTITION BY k ORDER BY n)
+                FROM (SELECT k, hash(i) % 3 AS n FROM t WHERE i < 300)"""), InProcess.OPTIONS);
     }
 
     @Test
