@@ -21,7 +21,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Three real workers with little memory, each in another time zone. */
 final class SmallCluster implements AutoCloseable {
-    static final int WORKER_MEBIBYTES = 320;
+    /** About the least with which DuckDB can spill a window. */
+    static final int WORKER_MEBIBYTES = 400;
+
     /** Of the runs, and of no worker. */
     private static final String TIME_ZONE = "Europe/Berlin";
 
