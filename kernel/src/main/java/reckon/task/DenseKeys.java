@@ -19,6 +19,10 @@ final class DenseKeys implements KeyIndex {
     /** Then the bitmap and its counts take about as much as a hash table. */
     private static final long PLACES_PER_ROW = 128;
 
+    /** While it is built, and without the bitmap. */
+    static final long BYTES_PER_ROW = 16;
+
+    private static final long PLACES_PER_BYTE = 5;
     private static final long FREE_PLACES = 1 << 22;
     private static final int MOST_WORDS = 1024;
 
@@ -66,8 +70,10 @@ final class DenseKeys implements KeyIndex {
         return (keysBefore[place >>> 6] + Long.bitCount(upToPlace)) & (int) (upToPlace >> 63);
     }
 
-    static Optional<KeyIndex> of(Batch keys) {
-        long mostPlaces = Math.min(1 << 30, FREE_PLACES + PLACES_PER_ROW * keys.rows());
+    /** @param roomBytes the most that building it may take */
+    static Optional<KeyIndex> of(Batch keys, long roomBytes) {
+        long placesThatFit = Math.max(0, roomBytes - BYTES_PER_ROW * keys.rows()) * PLACES_PER_BYTE;
+        long mostPlaces = Math.min(Math.min(1 << 30, placesThatFit), FREE_PLACES + PLACES_PER_ROW * keys.rows());
         List<Digit> digits = new ArrayList<>();
         long places = 1;
         for (Vector column : keys.vectors()) {

@@ -12,10 +12,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -33,8 +35,11 @@ final class HeldRows implements AutoCloseable {
 
         record Dropped() implements Part {}
 
-        record OnDisk(long offset, int length, long checksum) implements Part {}
+        /** A page for each column, so that a reader decodes only its own. */
+        record OnDisk(int rows, List<Page> columns) implements Part {}
     }
+
+    private record Page(long offset, int length, long checksum) {}
 
     private final MemoryBudget.Share share;
     private final Supplier<Path> folder;
@@ -74,10 +79,14 @@ final class HeldRows implements AutoCloseable {
     }
 
     BatchStream read() {
-        return read(false);
+        return read(false, null);
     }
 
-    private BatchStream read(boolean dropping) {
+    /**
+     * @param dropping whether this is the last reader, which frees each batch as it goes
+     * @param columns the positions of those wanted, or null for all
+     */
+    BatchStream read(boolean dropping, int @Nullable [] columns) {
         return new BatchStream() {
             private int next;
 
@@ -91,9 +100,18 @@ final class HeldRows implements AutoCloseable {
                 }
                 int position = next++;
                 return switch (parts.get(position)) {
-                    case Part.InMemory(Batch batch) -> dropping ? drop(position, batch) : batch;
+                    case Part.InMemory(Batch batch) -> {
+                        Batch all = dropping ? drop(position, batch) : batch;
+                        yield columns == null ? all : Batches.pick(all, columns);
+                    }
                     case Part.Dropped _ -> throw new IllegalStateException("Rows were read after their last reader");
-                    case Part.OnDisk part -> load(part);
+                    case Part.OnDisk(int count, List<Page> pages) -> {
+                        Stream<Page> wanted = columns == null
+                                ? pages.stream()
+                                : Arrays.stream(columns).mapToObj(pages::get);
+                        yield new Batch(
+                                count, wanted.map(page -> load(page).vector(0)).toList());
+                    }
                 };
             }
         };
@@ -101,7 +119,7 @@ final class HeldRows implements AutoCloseable {
 
     /** Reads the rows for the last time, and frees each batch as it goes. */
     BatchStream take() {
-        return Streams.atEnd(read(true), this::close);
+        return Streams.atEnd(read(true, null), this::close);
     }
 
     private Batch drop(int position, Batch batch) {
@@ -111,7 +129,14 @@ final class HeldRows implements AutoCloseable {
     }
 
     private Part write(Batch batch) {
-        byte[] page = Pages.encode(batch);
+        return new Part.OnDisk(
+                batch.rows(),
+                batch.vectors().stream()
+                        .map(vector -> write(Pages.encode(new Batch(batch.rows(), List.of(vector)))))
+                        .toList());
+    }
+
+    private Page write(byte[] page) {
         try {
             if (file == null) {
                 // On Unix the name goes at once, so not even a killed worker leaves the file behind.
@@ -122,13 +147,13 @@ final class HeldRows implements AutoCloseable {
             for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {
                 file.write(bytes);
             }
-            return new Part.OnDisk(offset, page.length, checksum(page));
+            return new Page(offset, page.length, checksum(page));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private Batch load(Part.OnDisk part) {
+    private Batch load(Page part) {
         byte[] page = new byte[part.length()];
         try {
             for (ByteBuffer bytes = ByteBuffer.wrap(page); bytes.hasRemaining(); ) {

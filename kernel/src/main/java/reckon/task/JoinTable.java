@@ -3,6 +3,7 @@ package reckon.task;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
@@ -27,15 +28,13 @@ record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> span
         }
     }
 
-    /** About the most that building an index needs besides the rows. */
-    static final long BYTES_PER_ROW = 44;
-
-    static JoinTable of(Batch rows, List<Column> layout, List<Column> keys) {
+    /** Empty if its index needs more than so many bytes. */
+    static Optional<JoinTable> of(Batch rows, List<Column> layout, List<Column> keys, long roomBytes) {
         Batch canonical = new Canonical(keys, layout).of(rows);
         List<Span> spans = canonical.vectors().stream()
                 .map(column -> Span.of(column, rows.rows()))
                 .toList();
-        return new JoinTable(rows, layout, KeyIndex.of(canonical), spans);
+        return KeyIndex.of(canonical, roomBytes).map(index -> new JoinTable(rows, layout, index, spans));
     }
 
     long sizeInBytes() {

@@ -89,12 +89,17 @@ final class Joins {
         public Optional<JoinTable> get() {
             for (Batch batch = unread.next(); batch != null; batch = unread.next()) {
                 buffer.add(batch);
-                if (!share.demand(buffer.bytes() + JoinTable.BYTES_PER_ROW * buffer.rows())) {
+                if (!share.demand(buffer.bytes() + DenseKeys.BYTES_PER_ROW * buffer.rows())) {
                     return Optional.empty();
                 }
             }
+            long bytes = buffer.bytes();
+            // Without room for a hash table, dense keys may still fit in what there is.
+            share.demand(bytes + KeyIndex.MOST_BYTES_PER_ROW * buffer.rows());
             Batch rows = buffer.rows() == 0 ? Batches.empty(Streams.types(layout)) : buffer.take();
-            return Optional.of(JoinTable.of(rows, layout, keys));
+            Optional<JoinTable> table = JoinTable.of(rows, layout, keys, Math.max(0, share.availableBytes() - bytes));
+            table.ifPresentOrElse(built -> share.resize(built.sizeInBytes()), () -> buffer.add(rows));
+            return table;
         }
 
         /** Once no table was made. */

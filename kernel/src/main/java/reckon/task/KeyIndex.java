@@ -1,10 +1,14 @@
 package reckon.task;
 
+import java.util.Optional;
 import reckon.columns.Batch;
 import reckon.columns.KeyTable;
 
 /** Finds the rows that have a canonical key, with the meaning of {@link KeyTable}. It does not change once built. */
 sealed interface KeyIndex permits DenseKeys, KeyIndex.Hashed {
+    /** About the most that building one needs. */
+    long MOST_BYTES_PER_ROW = 44;
+
     int[] find(Batch keys);
 
     int next(int row);
@@ -13,8 +17,12 @@ sealed interface KeyIndex permits DenseKeys, KeyIndex.Hashed {
 
     long sizeInBytes();
 
-    static KeyIndex of(Batch keys) {
-        return DenseKeys.of(keys).orElseGet(() -> new Hashed(new KeyTable(keys)));
+    /** Empty if no kind of index can be built in so many bytes. */
+    static Optional<KeyIndex> of(Batch keys, long roomBytes) {
+        return DenseKeys.of(keys, roomBytes)
+                .or(() -> MOST_BYTES_PER_ROW * keys.rows() <= roomBytes
+                        ? Optional.of(new Hashed(new KeyTable(keys)))
+                        : Optional.empty());
     }
 
     record Hashed(KeyTable table) implements KeyIndex {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import reckon.columns.BatchStream;
+import reckon.columns.Batches;
 import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.plan.Stage;
@@ -94,8 +95,8 @@ final class Steps {
 
     BatchStream read(String name, List<Column> wanted) {
         Held step = Objects.requireNonNull(held.get(name), name);
-        BatchStream rows = step.readersLeft == 1 ? step.rows.take() : step.rows.read();
-        return Streams.atEnd(Streams.pick(rows, step.columns, wanted), () -> {
+        BatchStream rows = step.rows.read(step.readersLeft == 1, Batches.positions(wanted, step.columns));
+        return Streams.atEnd(rows, () -> {
             if (--step.readersLeft == 0) {
                 step.rows.close();
             }
