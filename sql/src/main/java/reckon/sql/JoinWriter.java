@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
+import reckon.plan.Type;
 
 /** Writes one join so that DuckDB hashes its keys, builds the right side and reads each side once. */
 record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressions) {
@@ -70,7 +71,17 @@ record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressio
     private String test(List<Rel.JoinKey> keys) {
         return all(Stream.concat(
                 keys.stream().map(JoinWriter::equality),
-                join.condition().conjuncts().stream().map(expressions::write)));
+                join.condition().conjuncts().stream().map(this::condition)));
+    }
+
+    /** DuckDB's nested loop for SEMI and ANTI joins cannot compare intervals, so it must not see a comparison. */
+    private String condition(Expr term) {
+        boolean ofIntervals =
+                term instanceof Expr.Compare compare && compare.left().type().kind() == Type.Kind.INTERVAL;
+        String sql = expressions.write(term);
+        return ofIntervals && (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI)
+                ? "coalesce(" + sql + ", false)"
+                : sql;
     }
 
     private boolean hasCondition() {

@@ -185,6 +185,9 @@ SELECT count(*) FROM l ASOF JOIN (SELECT DISTINCT x AS a FROM r) USING (a)
 SELECT a, string_agg(DISTINCT upper('x'), ',' ORDER BY upper('x')) FROM l GROUP BY a
 SELECT a, string_agg(DISTINCT id, ',' ORDER BY id DESC), string_agg(DISTINCT t::DATE ORDER BY t::DATE) FROM l GROUP BY a
 
+-- A constant where DuckDB expects a percentile
+SELECT a, mode(20), first(a + 1) FROM l GROUP BY a
+
 -- A repeated correlation
 SELECT id, b NOT IN (SELECT y FROM r WHERE a = x AND a = x) FROM l
 

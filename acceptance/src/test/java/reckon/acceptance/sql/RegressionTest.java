@@ -88,6 +88,14 @@ class RegressionTest {
                 FROM (SELECT k, hash(i) % 3 AS n FROM t WHERE i < 300)"""), InProcess.OPTIONS);
     }
 
+    /** Stock DuckDB fails here when it expects few rows. */
+    @Test
+    void anAntiJoinComparesIntervals() {
+        assertThat(rows("""
+                SELECT i FROM (SELECT i, to_hours(i * 10) AS v FROM t) a
+                ANTI JOIN (SELECT to_days(i) AS w FROM t WHERE i IN (1, 2)) b ON v >= w""")).containsExactly("0", "1", "2");
+    }
+
     @Test
     void anAsOfJoinWithoutAKeyIsSpread() {
         InProcess.Run run = engine.check(pipeline("""

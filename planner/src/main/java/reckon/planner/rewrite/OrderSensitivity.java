@@ -38,6 +38,11 @@ final class OrderSensitivity {
         if (SUMS.contains(call.function())) {
             return call.arguments().getFirst().type().isFloatingPoint();
         }
+        // DuckDB would take the constant of mode(20 ORDER BY x) for a percentile.
+        if (call.function().equals("mode")
+                && call.arguments().getFirst().reads().isEmpty()) {
+            return false;
+        }
         return !IN_ANY_ORDER.contains(call.function()) && !WindowCall.BY_PEERS.contains(call.function());
     }
 
