@@ -42,12 +42,36 @@ had a load of 44 to 82 on 32 cores, so the times are rough; the redone work is t
 | 3 s | 21.5 (61.7) | 10.9 (2.8) | 11.5 (0.3) |
 | 4 s | 17.4 (50.1) | 9.2 (3.9) | 12.2 (0.6) |
 
-Under a kill, streaming is clearly last. Keep and durable cannot be told apart here, where the wire is loopback. These are
-short runs with one kill each, not one long run under many.
+Under a kill, streaming is clearly last. Keep and durable cannot be told apart here, where the wire is loopback.
 
 The first row of kills showed a fault: at 1.5 s few tasks had finished, yet 154 ran again. Producers that finished after
 the loss had kept the lost home's blocks, and were rerun all the same. That is mended (aa231b3), and the simulated table is
 from after it; the streamed column here is from before, so it overstates an early kill.
+
+### A long run under random kills
+
+The naive plan is the long one. Workers are destroyed and replaced at random, by the same schedule for each mode, so a
+slower run meets more kills. 8 workers of 1 GB on 8 pinned cores, on a machine with a load of 35 to 60; one run each, and
+every output equal to the reference.
+
+    bin/reckon bench --events 2e8 --workers 8 --slots 1 --worker-memory 1g --cores 8 --plan naive \
+        --faults random-kills@8 -- --edges MODE --failure-rate 56
+
+| Night | Mode | Calm | Under kills | Kills | Redone |
+|---|---|---|---|---|---|
+| 200M events, a kill every 8 s | auto | 31.7 | **46.0** | 6 | 17% |
+| | keep | 29.3 | 48.2 | 6 | 25% |
+| | durable | 44.7 | 67.0 | 9 | 14% |
+| | stream | 33.2 | 94.1 | 10 | 139% |
+| 50M events, a kill every 4 s | auto | 10.0 | 16.9 | 2 | 55% |
+| | keep | 9.2 | 17.1 | 2 | 17% |
+| | durable | 10.8 | **11.1** | 2 | 0.4% |
+| | stream | 9.7 | 18.6 | 2 | 81% |
+
+The long run has the simulator's order: auto, keep, durable, stream, with auto and keep within noise of each other. The
+short one, which we ran first, does not: durable won by a third. Its copies cost 1.6 s there, on loopback, where the prices
+assume 75 MB/s and charge 11 s for the first edge alone. So the prices can choose wrongly on a network much faster than
+they assume. We did not find why auto redid more than keep in that run.
 
 ## Against retrying the whole job
 
