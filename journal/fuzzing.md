@@ -26,7 +26,7 @@ the load of the shared machine varied.
 mvn -Dquick -pl acceptance -am test -Dtest=RandomPipelinesTest -Dfuzz.first=100000 -Dfuzz.seeds=20000 -Dfuzz.threads=8
 ```
 
-On the code of e1e4846, seeds 100000 to 119999 showed no difference and no failure: 16,059 equalled stock DuckDB, 3,928
+On 785cb9e with the two fixes of e1e4846, seeds 100000 to 119999 showed no difference and no failure: 16,059 equalled stock DuckDB, 3,928
 equalled a second plan, and DuckDB could not run 13. Earlier runs had met 15,500 of those seeds, and the two faults that they
 showed were mended first. So new seeds may still find about one fault in 8,000.
 
