@@ -36,6 +36,13 @@ final class SimulateCommand implements Callable<Integer> {
     String deadline;
 
     @Option(
+            names = "--task-factor",
+            paramLabel = "F",
+            description =
+                    "Tasks take F times the planner's estimate. Choose it so that a night that you have measured comes out right. Default: 1.")
+    double taskFactor = 1;
+
+    @Option(
             names = "--variation",
             paramLabel = "SHARE",
             description = "The spread of task times around their mean. Default: ${DEFAULT-VALUE}.")
@@ -64,8 +71,12 @@ final class SimulateCommand implements Callable<Integer> {
                     ReckonException.Kind.USAGE,
                     "--workers must be a multiple of --workers-per-machine, and --nights at least 1");
         }
+        if (!(taskFactor >= 0.01 && taskFactor <= 100)) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "--task-factor must be from 0.01 to 100");
+        }
         PlanOptions.Cluster cluster = SizeOptions.asPlanned(workers, workersPerMachine);
         ClusterModel model = ClusterModel.of(cluster.machines(), workersPerMachine, workers.slots())
+                .withTaskFactor(taskFactor)
                 .withNoise(variation, slowShare);
         Forecast forecast = planning.here(cluster, bound -> forecast(bound, model));
         printer.print(forecast, forecast::text);

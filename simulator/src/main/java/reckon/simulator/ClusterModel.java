@@ -7,6 +7,7 @@ import reckon.planner.estimate.Costs;
  *
  * @param wireBytesPerSecond each way, for a machine
  * @param keptBlockBytes what a worker holds in memory before it spills
+ * @param taskFactor a task's mean time over the planner's estimate
  * @param taskVariation the standard deviation of a task's time over its mean; the times are log-normal
  * @param slowShare the share of the machines that are five times slower
  */
@@ -17,6 +18,7 @@ public record ClusterModel(
         double wireBytesPerSecond,
         double diskBytesPerSecond,
         long keptBlockBytes,
+        double taskFactor,
         double taskVariation,
         double slowShare) {
     static final double SLOW_FACTOR = 5;
@@ -30,6 +32,7 @@ public record ClusterModel(
                 Costs.WIRE_BYTES_PER_SECOND * workersPerMachine * slotsPerWorker,
                 Costs.DISK_BYTES_PER_SECOND,
                 (600L << 20) * slotsPerWorker,
+                1,
                 Costs.TASK_VARIATION,
                 0);
     }
@@ -42,8 +45,22 @@ public record ClusterModel(
                 wireBytesPerSecond,
                 diskBytesPerSecond,
                 keptBlockBytes,
+                taskFactor,
                 variation,
                 slow);
+    }
+
+    public ClusterModel withTaskFactor(double factor) {
+        return new ClusterModel(
+                machines,
+                workersPerMachine,
+                slotsPerWorker,
+                wireBytesPerSecond,
+                diskBytesPerSecond,
+                keptBlockBytes,
+                factor,
+                taskVariation,
+                slowShare);
     }
 
     public int workers() {

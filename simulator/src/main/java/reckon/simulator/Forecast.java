@@ -74,7 +74,7 @@ public record Forecast(boolean simulated, Question question, double shareOnTime,
                 .mapToDouble(stage -> stage.taskSeconds()
                         * Math.ceilDiv(stage.tasks(), question.cluster().workers()))
                 .sum();
-        simulation.finish(REPLACE_SECONDS * 10 + PATIENCE * calmSeconds);
+        simulation.finish(REPLACE_SECONDS * 10 + PATIENCE * question.cluster().taskFactor() * calmSeconds);
         RunFigures figures = run.figures;
         if (figures == null || !run.isPublished()) {
             String error = run.failures.isEmpty() ? "It was still running" : run.failures.getFirst();

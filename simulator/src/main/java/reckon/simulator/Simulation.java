@@ -153,6 +153,6 @@ final class Simulation {
 
     double taskSeconds(Stage stage) {
         double sigma = Math.sqrt(Math.log1p(model.taskVariation() * model.taskVariation()));
-        return stage.taskSeconds() * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+        return model.taskFactor() * stage.taskSeconds() * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     }
 }

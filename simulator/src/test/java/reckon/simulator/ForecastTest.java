@@ -26,6 +26,14 @@ class ForecastTest {
     }
 
     @Test
+    void slowerTasksMakeTheNightLongerByAtMostTheirFactor() {
+        ClusterModel slow = ClusterModel.of(8, 1, 1).withTaskFactor(3);
+        Forecast slower = Forecast.of(PLAN, new Forecast.Question(slow, 0, Double.POSITIVE_INFINITY, 20, 7));
+        assertThat(slower.secondsAt(0.5) / forecast(0, Double.POSITIVE_INFINITY).secondsAt(0.5))
+                .isBetween(2.0, 3.0);
+    }
+
+    @Test
     void itIsRepeatableAndLabelled() {
         Forecast forecast = forecast(50, Double.POSITIVE_INFINITY);
         assertThat(forecast(50, Double.POSITIVE_INFINITY)).isEqualTo(forecast);
