@@ -36,11 +36,17 @@ final class Outputs {
         return byAttempt.computeIfAbsent(attempt, _ -> new Output(run.shape()));
     }
 
-    void push(int stage, Output output) {
+    /** Pushes what is left of an attempt's output. */
+    void push(int stage, long attempt) {
+        Output output = byAttempt.get(attempt);
+        if (output == null) {
+            return;
+        }
         for (int id : run.shape().stages().get(stage).outputs()) {
             EdgeShape edge = run.edge(id);
             List<Block> blocks = output.blocks(id);
-            if (edge.choice()
+            if (blocks.isEmpty()
+                    || edge.choice()
                     || edge.spread() == Spread.FORWARD
                     || edge.consumers().isEmpty()) {
                 continue;

@@ -12,6 +12,7 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Purpose;
 import reckon.protocol.Report;
+import reckon.protocol.Result;
 
 /** One run on one worker: hands each event to the part that deals with it. */
 final class WorkerRun {
@@ -21,6 +22,7 @@ final class WorkerRun {
     private final Outbox outbox;
     private final Outputs outputs;
     private final Replication replication;
+    private final HeldPushes pushes;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
     private boolean hasReportedDiskFull;
 
@@ -31,6 +33,7 @@ final class WorkerRun {
         outbox = new Outbox(context);
         outputs = new Outputs(context, inbox, outbox);
         replication = new Replication(context, outbox, outputs);
+        pushes = new HeldPushes(context, outputs, this::hasTaskOfStage);
     }
 
     void obey(Order.InRun order) {
@@ -107,13 +110,15 @@ final class WorkerRun {
         if (!job.isCancelled()) {
             Output output = job.complete(report, millis);
             outputs.add(job.attempt(), output);
-            replication.begin(Objects.requireNonNull(output.result), output);
+            Result result = Objects.requireNonNull(output.result);
+            replication.begin(result, output);
             if (job.assign.push()) {
-                outputs.push(job.stage(), output);
+                pushes.add(result);
             }
-            outbox.flush();
         }
         close(attemptOf(job), !job.isCancelled());
+        pushes.pushIfDue();
+        outbox.flush();
     }
 
     void failed(Job job, ReckonException.Kind kind, String cause) {
@@ -168,6 +173,7 @@ final class WorkerRun {
     }
 
     void tick() {
+        pushes.pushIfDue();
         outbox.tick();
         eachNeed(Need::tick);
         replication.tick();
@@ -200,6 +206,10 @@ final class WorkerRun {
 
     boolean hasAttempts() {
         return !attempts.isEmpty();
+    }
+
+    private boolean hasTaskOfStage(int stage) {
+        return attempts.values().stream().anyMatch(attempt -> attempt.assign.stage() == stage);
     }
 
     private Gathering attemptOf(Job job) {
