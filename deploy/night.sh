@@ -101,6 +101,8 @@ check() {
 start() {
   local number drives=("${gateways[@]/%/$state/store}")
   ((${#stores[@]} > 1)) || drives=("$state/store")
+  # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
+  ((${#stores[@]} < 4)) || export MINIO_STORAGE_CLASS_STANDARD=EC:2
   if is store; then
     # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
     MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
@@ -194,7 +196,7 @@ run() {
     --input "$input" --input-on-workers --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
   ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"
-  report "$key"
+  [[ -s $dir/runs/$key.json ]] && jq -e .seconds "$dir/runs/$key.json" >/dev/null && report "$key"
   return "$status"
 }
 
