@@ -1,0 +1,105 @@
+# Speed of the settlement job
+
+The aim: on 200 million events and 8 cores, 3 times the speed of hand-tuned Spark with Comet, cold and warm, and no slower than
+hand-tuned DuckDB. The current figures are in [the benchmarks](../docs/benchmarks.md). The earlier bottlenecks are in
+[kernel](kernel.md), [parquet-reader](parquet-reader.md), [pages](pages.md) and [dedup-and-sort](dedup-and-sort.md).
+
+## First, the real gap
+
+On the busy development machine the job took 7.7 s warm and 12.8 s cold, and we took both for misses. In turn with the peers on a
+quiet machine (`10129bd`, one round, outputs equal) it already passed:
+
+| Seconds (CPU seconds) | First run | Second | Third |
+|---|---|---|---|
+| Reckon | 6.7 (46) | 5.2 (34) | 5.0 (34) |
+| DuckDB | 6.8 (45) | 6.5 (45) | 6.6 (46) |
+| Spark with Comet | 23.2 (147) | 16.9 (109) | 17.0 (106) |
+
+That was 3.3 times Comet warm. Three rounds after the changes below gave 2.9, on a host whose speed moved by a third between
+rounds: DuckDB, unchanged, took 6.6 to 8.1 s. Against DuckDB in the same round the first run went from 1.02 to between 1.08 and
+1.18 times as fast, and the warm run stayed at 1.2 to 1.3. **So we can show a gain on the first run, and none on later ones.**
+
+Against `first-version` with the naive plan (70.5 s cold, 54 to 57 warm) it is 9 times as fast. The naive plan itself now takes 39 s, so most
+of that is [the planner's](rules-off.md).
+
+## Where the time goes
+
+The workers' profile of a third run, before the changes, with 37 CPU seconds:
+
+| | Share |
+|---|---|
+| Snappy | 33% |
+| The rest of the scan, of which reading files is 7% | 17% |
+| Routing, encoding and decoding pages | 9% |
+| The JIT, still at work | 9% |
+| DuckDB | 7% |
+| Copying rows after filters, dedups, sorts and joins | 5% |
+| Garbage collection | 4% |
+
+Beside that, the coordinators take 3 CPU seconds and the client 1. In wall time the client's start and admission take about
+0.4 s each, and slots are idle for about a tenth of the rest, at the ends of stages.
+
+## Not reading the tie-breakers: it cannot pay here
+
+`event_id` costs about a fifth of the workers' time, and is needed only where two versions of an event tie on `revision` and
+`received_at`. The plan was to carry a row's place instead, and to fetch the column for ties. We counted first:
+
+| Billable rows | Count | Row groups that hold one, of 2,132 |
+|---|---|---|
+| All | 9,999,106 | 2,132 |
+| Tied with another | 200,245 | 2,117 |
+| Tied, and differing in weight | 33,403 | 2,053 |
+
+The column has one page a row group, and Snappy must be decoded from the page's start. So the second pass would read 96% or more of the pages
+and add a wait. `received_at` is needed more often still. Not built.
+
+## Snappy with the tags found first: slower
+
+The decoder waits on the chain from one tag to the next. So a first pass followed four such chains at once, from four places
+in the page, and noted where tags seemed to start. A second pass copied. These were throwaway programs on the four dear pages, in
+nanoseconds a row, the best of 60 on the busy machine:
+
+| | `event_id` | `shipment_id` | `event_time` | `received_at` | Sum |
+|---|---|---|---|---|---|
+| The present decoder | 18.9 | 5.7 | 7.2 | 6.9 | 39 |
+| Finding the tags alone, with `Unsafe` | 4.5 | 1.9 | 2.2 | 2.3 | 11 |
+| Then a literal and a copy at a time | 23.7 | 8.1 | 10.2 | 9.9 | 52 |
+| Then one tag at a time, without branches | 23.5 | 9.0 | 11.0 | 10.9 | 54 |
+| The same, four tags at a time with `Unsafe` | 22.9 | 9.3 | 11.1 | 11.1 | 54 |
+
+Finding the tags did become several times cheaper. But the copying alone costs as much as the whole of the present loop, in which it is
+hidden behind the chain. We guessed that loads were waiting for earlier stores; the last row loads four tags before it stores, and gained nothing.
+
+## What was changed
+
+**An inlining limit could slow Snappy by a fifth.** `InlineSmallCode=600` saves the compiler work, but at call sites that do not yet look hot it
+also refuses the eight-byte accessors if they were compiled first. Alone, the four pages took 38.6 ns with the limit and 31.9
+without. In the one worker whose compile log we read they had been inlined, so it depends on timing. The launcher now
+always inlines them (`099675f`).
+
+**The first touch of the heap.** On the development machine the first run spent 9 to 12 CPU seconds in garbage collection, nearly
+all in page faults. With the heap touched at start it spends 1.3, and the workers' start takes about 12 more. On the quiet
+machine, once its memory had been used, it was only 1.6 before. Heaps under 500 MB are not touched, since such workers run many to a machine.
+
+**The client loaded the nodes' classes.** The JVM loads all 11,000 classes of its [cache](start-up.md) at once. With a cache of its own,
+a call that fails early took 0.27 to 0.33 s against 0.42 to 0.54 (`69ec4c6`). We expected that to come off every run, but on the quiet machine the time outside
+the cluster went only from 0.38 to 0.45 s to between 0.35 and 0.52, which shows nothing.
+
+**A dedup's winners were copied twice,** with all columns and then by the next filter. They are now marked and copied once (`0b1abbe`).
+Copying fell from 5.5% to 3.7% of the profile.
+
+## JVM options that did not help
+
+Four clusters at once on separate cores, twice, which slows all of them alike. Seconds:
+
+| Options | First run | Second and third | Workers' JIT in the third | Their GC |
+|---|---|---|---|---|
+| As they are | 9.4, 9.4 | 7.3 to 7.8 | 3.5, 3.8 | 2.5, 2.8 |
+| `Tier4InvocationThreshold=100000` | 9.3, 9.3 | 7.4 to 8.0 | 3.3, 3.4 | 2.8, 2.8 |
+| That, with higher loop thresholds and no replay of the recorded profile | 10.4, 10.4 | 7.9 to 8.8 | 2.5, 2.9 | 2.5, 2.8 |
+| A young generation of half the heap | 9.1, 9.5 | 7.6 to 7.9 | 3.7, 3.8 | 2.0, 2.2 |
+
+## Not tried
+
+Rows that stay on their worker are still encoded as pages. Admission binds, samples and plans in turn. On the hard night the sieve's
+probes are 10% of the workers' time.
