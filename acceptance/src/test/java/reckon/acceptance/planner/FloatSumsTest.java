@@ -1,0 +1,76 @@
+package reckon.acceptance.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.planner.PlanOptions;
+
+/** Sums of DOUBLE over an input that is too large to sort each group in one task. */
+class FloatSumsTest {
+    private static final int ROWS = 2_400_000;
+    private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(ROWS / 12);
+    private static final String TABLE = "CREATE VIEW t AS FROM read_parquet('t/*.parquet');";
+
+    @TempDir
+    static Path folder;
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput() {
+        engine = new InProcess(folder);
+        engine.write("t", 12, """
+                SELECT range AS id, nullif(range %% 7, 6) AS k, nullif(hash(range) %% 4001, 5)::DOUBLE / 8 - 200 AS eighths,
+                       [1e16, 1, -1e16, 1][range %% 4 + 1] AS cancelling, sqrt(range) * pow(10, range %% 41 - 20) AS rough
+                FROM range(%d)""".formatted(ROWS));
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    @Test
+    void equalTheReferenceWhereNothingRounds() {
+        InProcess.Run run = engine.check(TABLE + """
+                CREATE TABLE total AS SELECT sum(eighths) AS s, avg(eighths::FLOAT) AS a FROM t;
+                CREATE TABLE nothing AS SELECT count(*) AS n, sum(eighths) AS s, avg(eighths) AS a FROM t WHERE id < 0;
+                CREATE TABLE mixed AS
+                SELECT k, sum(eighths) FILTER (id % 2 = 0) AS even, count(*) AS n, avg(eighths) FILTER (k = 1) AS a, max(id) AS m
+                FROM t GROUP BY ROLLUP (k) HAVING sum(eighths) > 0;
+                """, SPREAD);
+        assertThat(run.rowsSent()).isLessThan(ROWS / 100);
+    }
+
+    @Test
+    void keepTheExtremes() {
+        engine.check(TABLE + """
+                CREATE TABLE extremes AS
+                SELECT g, sum(x) AS s, avg(x) AS a, count(x) AS n
+                FROM t JOIN (VALUES (0, 0, '5e-324'), (1, 0, '5e-324'), (2, 1, '1.7976931348623157e308'), (3, 1, '-0.0'),
+                                    (4, 2, 'inf'), (5, 2, '1'), (6, 3, 'inf'), (7, 3, '-inf'), (8, 4, 'nan'), (9, 5, NULL),
+                                    (10, 6, '4294967295.9999995'), (11, 7, '-0.1'), (12, 8, '-2.2250738585072014e-308'),
+                                    (13, 9, '-123456789.123456789'), (14, 10, '0.1'), (15, 10, '0.2')) v(id, g, text) USING (id),
+                     LATERAL (SELECT text::DOUBLE AS x)
+                GROUP BY g;
+                """, SPREAD);
+    }
+
+    @Test
+    void haveTheSameBitsUnderAnyPlan() {
+        String sql = TABLE + """
+                CREATE TABLE by_key AS SELECT k, sum(rough) AS s, avg(rough) AS a FROM t GROUP BY k;
+                CREATE TABLE total AS SELECT sum(cancelling) AS s FROM t;
+                """;
+        InProcess.Run spread = engine.run(sql, SPREAD);
+        engine.assertSameRows(
+                spread, engine.run(sql, InProcess.OPTIONS.asNaive().withRowsPerTask(ROWS)));
+        assertThat(RunningCluster.rows("SELECT s::BIGINT FROM '" + spread.output() + "/total/*.parquet'"))
+                .containsExactly(Integer.toString(ROWS / 2));
+    }
+}
