@@ -111,6 +111,16 @@ class OperatorsTest {
     }
 
     @Test
+    void aFilterOnAnUnreadColumnMeetsOnlyADedupsWinners() {
+        Rel rows = keyed(60_000, 20_000);
+        Rel newest = new Rel.Dedup(
+                rows, List.of(at(rows, 0)), List.of(new SortKey(at(rows, 2), true, true)), List.of(at(rows, 1)));
+        Expr early = new Expr.Compare(Expr.Comparison.LESS, at(rows, 2).ref(), Expr.bigint(40_010));
+        List<Assignment> kept = List.of(Assignment.keep(at(rows, 1)), Assignment.keep(at(rows, 0)));
+        assertThat(check(new Rel.Project(new Rel.Filter(newest, early), kept))).hasSize(10);
+    }
+
+    @Test
     void computedValuesStayWithTheirRows() {
         Rel rows = keyed(100_000, 700);
         Expr sum = Expr.call("+", BIGINT, at(rows, 0).ref(), at(rows, 2).ref());
