@@ -86,10 +86,12 @@ A second pass, on the final code and workers of 512 MiB, gave equal tables for e
 
 ## Not mended
 
-- **One large group of a DOUBLE `sum`, or of a `median`, fails for memory.** The sum is sorted to be repeatable, and DuckDB
-  holds the group's values without spilling. With the 197 MiB of a 1 GiB worker, either works on 4 million rows, both together
-  fail there, and either fails on 12 million. The metering pipeline has both: it passed with 247 MiB and fails since 4ff9d18.
-  An exact accumulator, which could be merged in any order, would remove the sort and spread the sum.
+- **One large group of a `median` fails for memory.** DuckDB holds the group's values without spilling. With the 197 MiB of a
+  1 GiB worker it works on 4 million rows and fails on 12 million. Sums of DOUBLE failed alike, and are now
+  [made in parts](float-sums.md). The metering pipeline has both, and has not been run since.
+- A moved filter that can raise is wrapped in `TRY`. Moved onto the value of a scalar subquery, it can come to hold that
+  subquery's `error()` call, which DuckDB refuses inside `TRY`. The run fails loudly. Seed 500768 shows it, one of 2,000 that
+  ran after the 20,000.
 - A sliding frame keeps each key in one task. With a quarter of 3 million rows on one key, the fraud pipeline took 4.6 s on
   workers of 1 GiB and 376 s on 512 MiB.
 - A group, `min` or tie that has both 0.0 and -0.0 shows either. Turning all into 0.0 would be repeatable, but would differ
