@@ -63,3 +63,38 @@ unfinished when a node was killed, paused or cut off. Nights without numbers can
 
 Such failures said "No worker has been reachable for 30 s"; those of seed 302 came while all workers were dead for 39 s.
 Their keys were published when repeated. The runs of b972005 came after every fix above.
+
+## The check repeated on a5b9074
+
+With fresh seeds, three side by side and next to other test runs (load 20 to 40 when sampled). Nothing was run twice.
+
+| Command | Nights | Published | Runs struck | Faults | Failed other than by `cancel` | Broken promises |
+|---|---|---|---|---|---|---|
+| `bin/faults 7100 80` | 80 | 83 | 42 | 78 | 0 | 0 |
+| `bin/faults 7200 80` | 80 | 84 | 58 | 72 | 0 | 0 |
+| `bin/faults 7300 80` | 80 | 85 | 47 | 78 | 1 | 0 |
+
+That failure came while all workers were dead for 36 s, and its night was published when repeated.
+
+A separate script, not kept, read the twelve histories (13,493 events) and found nothing either: 2,788 ranges tile their
+series, none of 56,216 answers about a run was contradicted, none of 539 listings was partial, and each of 286 keys was
+published or refused. It worked out 52 spells without a majority (250 s) from the faults alone, and no status was given
+and nothing became visible in them. It noticed four faults planted in a history. It ignores a spell's first 0.5 s, and no
+key was first sent later in one, so these runs say little about admission without a majority. That rests on
+`workersAndALeaderWithoutAMajorityCommitNothing`, which passed.
+
+`Seeds 0 10000` fired 58,700 faults, broke no promise and published all 20,065 keys, three after a loud failure.
+
+### The window on ten times a worker's memory
+
+63f3cce changed that test's rows and query, and 6507c94 its workers. Its text is still ten times a worker's memory
+(4,000 MiB), and 169 of its 100,000 groups of ties lay in two output files, so ties do cross cuts. But it is easier than
+it was. Each form ran once on three workers, with text of ten times the memory of one:
+
+| Query | Row | Worker | Result | Shuffled |
+|---|---|---|---|---|
+| Today's: one order, 100,000 groups of ties | 256 B | 400 MiB | Equal to the reference | 1.5 GB |
+| Today's | 1 KiB | 400 MiB | Equal | 1.4 GB |
+| The earlier: two orders, a `ROWS` frame, seven groups of ties, unique text | 256 B | 400 MiB | Equal | 3.0 GB |
+| The earlier | 1 KiB | 400 MiB | **Fails by name: DuckDB is out of memory at 48 MiB** | |
+| The earlier | 1 KiB | 1 GiB | Equal | 7.3 GB |
