@@ -18,6 +18,8 @@ quiet machine (`10129bd`, one round, outputs equal) it already passed:
 That was 3.3 times Comet warm. Three rounds after the changes below gave 2.9, on a host whose speed moved by a third between
 rounds: DuckDB, unchanged, took 6.6 to 8.1 s. Against DuckDB in the same round the first run went from 1.02 to between 1.08 and
 1.18 times as fast, and the warm run stayed at 1.2 to 1.3. **So we can show a gain on the first run, and none on later ones.**
+The same measurement at `a5b9074` gave 3.4 times Comet warm, and against DuckDB 1.06 on the first run (0.95 to 1.10 by round) and 1.3 later.
+So the gain on the first run is within the noise too.
 
 Against `first-version` with the naive plan (70.5 s cold, 54 to 57 warm) it is 9 times as fast. The naive plan itself now takes 39 s, so most
 of that is [the planner's](rules-off.md).
@@ -103,3 +105,36 @@ Four clusters at once on separate cores, twice, which slows all of them alike. S
 
 Rows that stay on their worker are still encoded as pages. Admission binds, samples and plans in turn. On the hard night the sieve's
 probes are 10% of the workers' time.
+
+## Earlier figures
+
+The benchmarks gave these before `a5b9074` was timed. Seconds, with CPU seconds in brackets. The main job at `099675f`:
+
+| | Reckon | DuckDB | Spark with Comet |
+|---|---|---|---|
+| First run, round 1 | 7.5 (52) | 8.4 (55) | 24.1 (154) |
+| round 2 | 6.4 (44) | 6.9 (46) | 26.5 (168) |
+| round 3 | 7.8 (53) | 9.2 (61) | 29.4 (186) |
+| **Median, and its ratio to Reckon's** | **7.5** | **8.4, 1.1 times** | **26.5, 3.5 times** |
+| Second run, round 1 | 6.2 (42) | 7.5 (52) | 15.7 (100) |
+| round 2 | 5.1 (34) | 6.6 (46) | 20.6 (129) |
+| round 3 | 6.2 (41) | 8.1 (56) | 17.7 (116) |
+| **Median, and its ratio to Reckon's** | **6.2** | **7.5, 1.2 times** | **17.7, 2.9 times** |
+
+With the other cores busy, 1 million events took 1.95 (8), 1.5 (5) and 1.2 (4), and `explain` 1.4 to 1.6 on a running cluster and 2.4 to
+2.5 without one. `first-version` with the naive plan took 70.5 (435), 54.4 (306) and 56.9 (315), and shuffled 6,070 MB; its last output
+was not checked.
+
+### Faults
+
+The settlement job on 200 million events, 8 worker processes of 1 slot and 1 GB, on a 32-core EPYC that other work kept
+at a load of 32 to 55. Each cell is one run, in seconds; the calm runs show the noise.
+
+| Fault at | Calm run before | Worker paused | Leader paused | Worker killed | Leader killed |
+|---|---|---|---|---|---|
+| 0.5 s | 9.0 | 9.1 | 8.7 | 13.7 | 13.5 |
+| 2 s | 9.9 | 10.3 | 8.8 | 8.6 | 12.9 |
+| 3.5 s | 7.6 | 8.8 | 7.8 | 8.0 | 7.8 |
+| 4.5 s | 6.2 | 8.7 | 7.5 | 8.9 | 8.4 |
+
+A lost worker made at most 10.4% of the work be redone, and a lost leader none.
