@@ -101,3 +101,8 @@ order, so every attempt makes the same bits. `Sample`, and the finished sieve at
 - The planner allows a broadcast by its bytes, and the kernel also needs 16 to 44 bytes a row. A narrow side of millions of
   sparse keys can pass the first test and fail the second, and is then joined in DuckDB by each task.
 - A third of what is left is Snappy on plain numbers; see `journal/parquet-reader.md`.
+
+## An earlier measurement
+
+At 01823a6, under a load of 18 to 40, the 22 queries took 20.0 s against 108.9 s for Spark and 11.3 s for DuckDB. The worst
+ratio to Spark was 2.5, on query 6.
