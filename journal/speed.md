@@ -138,3 +138,15 @@ at a load of 32 to 55. Each cell is one run, in seconds; the calm runs show the 
 | 4.5 s | 6.2 | 8.7 | 7.5 | 8.9 | 8.4 |
 
 A lost worker made at most 10.4% of the work be redone, and a lost leader none.
+
+### The other nights against Spark
+
+The hard night at 099675f, with a fresh seed and beside other benchmarks, and the CSV night at c4ab42d:
+
+| Night | Engine | First run | Second | Third | Ratio to Reckon, first and later |
+|---|---|---|---|---|---|
+| Hard, 200 million | Reckon | 11.7 (83) | 10.7 (75) | 10.4 (71) | |
+| | Spark with Comet | 56.8 (364) | 40.0 (261) | 43.6 (276) | 4.8, 4.0 |
+| | Spark | 82.2 (522) | 60.9 (384) | 60.0 (376) | 7.0, 5.7 |
+| CSV, 50 million, 8.4 GB | Reckon | 7.0 (48) | 4.8 (32) | 4.7 (31) | |
+| | Spark, given the schema | 28.5 (198) | 21.6 (156) | 20.8 (146) | 4.1, 4.5 |
