@@ -1,0 +1,105 @@
+package reckon.acceptance.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
+import reckon.client.Client;
+import reckon.local.Installation;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+import reckon.plan.ReckonException;
+import reckon.sql.Sql;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Runs each folder of {@code acceptance/src/test/cases} on one cluster of real processes. A case has {@code input/},
+ * {@code pipeline.sql} and an {@link Expectations expected.txt}. {@code -Dcases=REGEX} runs only some.
+ */
+class FileCasesTest {
+    private static final Path CASES = Installation.home().resolve("acceptance/src/test/cases");
+
+    private static LocalCluster cluster;
+    private static Client client;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws IOException {
+        cluster = LocalCluster.start(folder.resolve("cluster"), new Layout.Size(2, 1, "1g"), List.of());
+        client = cluster.client(Duration.ofMinutes(1));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.stop();
+    }
+
+    static List<String> cases() throws IOException {
+        try (Stream<Path> folders = Files.list(CASES)) {
+            return folders.map(folder -> folder.getFileName().toString())
+                    .filter(name -> name.matches(System.getProperty("cases", ".*")))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("cases")
+    void givesItsRightResult(String name) throws IOException {
+        List<Expectations> runs = Expectations.parse(Files.readAllLines(CASES.resolve(name + "/expected.txt")));
+        for (int number = 0; number < runs.size(); number++) {
+            Expectations expected = runs.get(number);
+            JsonNode run = run(name, number, expected.request());
+            if (expected.error().isEmpty()) {
+                assertThat(run.path("state").asString()).as("%s: %s", name, run).isEqualTo("published");
+            } else {
+                assertThat(run.path("state").asString()).as("%s: %s", name, run).isEqualTo("failed");
+                assertThat(run.path("error").asString()).as(name).contains(expected.error());
+            }
+            expected.tables()
+                    .forEach((table, lines) -> assertThat(lines(run, table))
+                            .as("%s: %s", name, table)
+                            .isEqualTo(lines));
+        }
+    }
+
+    private static JsonNode run(String name, int number, ObjectNode fields) throws IOException {
+        Path folder = CASES.resolve(name);
+        String file = fields.path("file").asString("pipeline.sql");
+        ObjectNode request = ApiJson.MAPPER
+                .createObjectNode()
+                .put("key", name + "-" + number)
+                .put("file", file)
+                .put("sql", Files.readString(folder.resolve(file)))
+                .put("input", folder.resolve("input").toString())
+                .setAll(fields);
+        try {
+            return client.run(ApiJson.MAPPER.treeToValue(request, PipelineRequest.class), _ -> {});
+        } catch (ReckonException refused) {
+            return ApiJson.MAPPER.createObjectNode().put("state", "failed").put("error", refused.getMessage());
+        }
+    }
+
+    private static List<String> lines(JsonNode run, String table) {
+        String files = "read_parquet(" + Sql.literal(run.path("output").asString() + "/" + table + "/*.parquet") + ")";
+        List<String> lines = new ArrayList<>(RunningCluster.rows(
+                "SELECT array_to_string(list(column_name || ' ' || column_type), '|') FROM (DESCRIBE FROM " + files
+                        + ")"));
+        lines.addAll(RunningCluster.rows("SET TimeZone = 'UTC'; SELECT concat_ws('|', *COLUMNS(*)) FROM"
+                + " (SELECT coalesce(CAST(COLUMNS(*) AS VARCHAR), 'NULL') FROM (FROM " + files + " ORDER BY ALL))"));
+        return lines;
+    }
+}
