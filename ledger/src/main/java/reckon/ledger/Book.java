@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 
 /** The ledger's contents. {@link LedgerState} holds the rules by which they change. */
@@ -23,7 +25,14 @@ final class Book implements LedgerView {
             SortedMap<String, Long> series,
             List<Run> runs,
             SortedMap<String, Execution> executions,
-            List<Publication> unpublished) {}
+            List<Publication> unpublished,
+            List<Refusal> refusals) {
+        Stored {
+            refusals = Objects.requireNonNullElse(refusals, List.of());
+        }
+    }
+
+    private static final int REFUSALS_KEPT = 100;
 
     private final List<String> ledgerIds = new ArrayList<>();
     private final SortedMap<String, Long> series = new TreeMap<>();
@@ -31,7 +40,11 @@ final class Book implements LedgerView {
     private final Map<String, String> idsByKey = new HashMap<>();
     private final Map<String, Execution> executions = new LinkedHashMap<>();
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
+    private final List<Refusal> refusals = new ArrayList<>();
     private long appliedIndex = -1;
+
+    /** Made from the runs when it is next needed. */
+    private @Nullable PublishedRuns published;
 
     Book() {}
 
@@ -47,11 +60,18 @@ final class Book implements LedgerView {
             }
         }
         stored.unpublished().forEach(this::awaitPublication);
+        refusals.addAll(stored.refusals());
     }
 
     Stored stored() {
         return new Stored(
-                List.copyOf(ledgerIds), appliedIndex, series(), runs(), new TreeMap<>(executions), unpublished());
+                List.copyOf(ledgerIds),
+                appliedIndex,
+                series(),
+                runs(),
+                new TreeMap<>(executions),
+                unpublished(),
+                refusals());
     }
 
     void advanceTo(long index) {
@@ -75,7 +95,10 @@ final class Book implements LedgerView {
             executions.remove(earlier);
             unpublished.remove(earlier);
         }
-        runsById.put(run.id(), run);
+        Run before = runsById.put(run.id(), run);
+        if (run.state().isCommitted() || (before != null && before.state().isCommitted())) {
+            published = null;
+        }
         if (!run.state().isUndecided()) {
             executions.remove(run.id());
         }
@@ -91,6 +114,13 @@ final class Book implements LedgerView {
 
     void awaitPublication(Publication publication) {
         unpublished.put(publication.receipt().runId(), publication);
+    }
+
+    void note(Refusal refusal) {
+        refusals.add(refusal);
+        if (refusals.size() > REFUSALS_KEPT) {
+            refusals.removeFirst();
+        }
     }
 
     /** A series never moves back. */
@@ -131,6 +161,26 @@ final class Book implements LedgerView {
     }
 
     @Override
+    public Optional<String> obstacleOf(Run queued) {
+        return new Turns(this).obstacleOf(queued);
+    }
+
+    @Override
+    public PublishedRuns published() {
+        if (published == null) {
+            published = new PublishedRuns(runsById.values().stream()
+                    .filter(run -> run.state().isCommitted())
+                    .toList());
+        }
+        return published;
+    }
+
+    @Override
+    public List<Refusal> refusals() {
+        return List.copyOf(refusals);
+    }
+
+    @Override
     public Optional<Execution> execution(String runId) {
         return Optional.ofNullable(executions.get(runId));
     }
@@ -151,6 +201,7 @@ final class Book implements LedgerView {
         return receipts.stream()
                 .filter(receipt -> runById(receipt.runId())
                         .filter(run -> run.state().isCommitted())
+                        .filter(run -> run.retention() != Retention.KEPT || receipt.retention() == Retention.KEPT)
                         .isEmpty())
                 .toList();
     }

@@ -2,8 +2,10 @@ package reckon.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import reckon.plan.Receipt;
+import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 
 /** One change to the ledger. The names of these records and of their components are a stored format. */
@@ -22,6 +24,7 @@ public sealed interface Command {
      * @param digest of the SQL, the variables and the input files
      * @param deadlineMillis since the epoch, or 0 for none; the leader enforces it
      * @param plan opaque, of any size, and kept until the run is committed or fails
+     * @param seen the sorted ids of the runs that {@code published/} showed to the plan
      */
     record Admit(
             String key,
@@ -30,8 +33,42 @@ public sealed interface Command {
             boolean again,
             long admittedAtMillis,
             long deadlineMillis,
-            byte[] plan)
-            implements Command {}
+            byte[] plan,
+            RunProfile profile,
+            List<String> seen)
+            implements Command {
+        public Admit {
+            profile = Objects.requireNonNullElse(profile, RunProfile.UNRECORDED);
+            seen = Objects.requireNonNullElse(seen, List.of());
+        }
+
+        /** Of a run whose tables are not known. */
+        public Admit(
+                String key,
+                String digest,
+                boolean drawsNumbers,
+                boolean again,
+                long admittedAtMillis,
+                long deadlineMillis,
+                byte[] plan) {
+            this(
+                    key,
+                    digest,
+                    drawsNumbers,
+                    again,
+                    admittedAtMillis,
+                    deadlineMillis,
+                    plan,
+                    RunProfile.UNRECORDED,
+                    List.of());
+        }
+    }
+
+    /** Gives a queued run a plan for what {@code published/} shows now. Answered by {@link Reply.Changed}. */
+    record Replan(String runId, long term, Admit admit) implements Step {}
+
+    /** Records a submission that was turned away: also as a failed run, if its key is free. */
+    record Refuse(Refusal refusal) implements Command {}
 
     /**
      * One round. Answered by {@link Reply.Verdicts}.
@@ -68,6 +105,16 @@ public sealed interface Command {
 
     /** Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}. */
     record MarkPublished(String runId) implements Command {}
+
+    /**
+     * Hides a committed run from the runs that start later, so that its files can go. Answered by {@link Reply.Changed}.
+     *
+     * @param forget also if pipelines read its tables
+     */
+    record Retire(String key, boolean forget) implements Command {}
+
+    /** Notes that the warehouse has only the run's record left. Answered by {@link Reply.Changed}. */
+    record MarkRetired(String runId) implements Command {}
 
     /** Continues a series from an older system. */
     record StartSeries(String name, long last) implements Command {}

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -14,20 +15,26 @@ import reckon.ledger.Reply.Verdict;
 /**
  * What the ledger holds for an undecided run besides its record. It is a stored format.
  *
+ * @param seen the sorted ids of the runs that {@code published/} showed to the plan
  * @param number from 0; each restart adds one
  * @param series where the series stood when the run's turn came; empty while it is queued
  * @param agreed the accepted items, by name
  */
 public record Execution(
         byte[] plan,
+        List<String> seen,
         int number,
         SortedMap<String, Long> series,
         SortedMap<String, Item> agreed,
         SortedSet<String> lost) {
+    public Execution {
+        seen = Objects.requireNonNullElse(seen, List.of());
+    }
+
     record Judged(Execution next, List<Verdict> verdicts) {}
 
-    static Execution fresh(byte[] plan, int number, SortedMap<String, Long> series) {
-        return new Execution(plan, number, series, Collections.emptySortedMap(), Collections.emptySortedSet());
+    static Execution fresh(byte[] plan, List<String> seen, int number, SortedMap<String, Long> series) {
+        return new Execution(plan, seen, number, series, Collections.emptySortedMap(), Collections.emptySortedSet());
     }
 
     /** The items share the entry but not the verdict. */
@@ -54,6 +61,7 @@ public record Execution(
         }
         Execution next = new Execution(
                 plan,
+                seen,
                 number,
                 series,
                 Collections.unmodifiableSortedMap(accepted),

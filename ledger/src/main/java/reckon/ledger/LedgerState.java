@@ -1,6 +1,5 @@
 package reckon.ledger;
 
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,10 @@ public final class LedgerState {
     static final int MAX_UNDECIDED_RUNS = 256;
 
     private final Book book;
+    private final Turns turns;
+    private final Admissions admissions;
     private final RunSteps steps;
+    private final Retirements retirements;
 
     public LedgerState() {
         this(new Book());
@@ -29,7 +31,10 @@ public final class LedgerState {
 
     LedgerState(Book book) {
         this.book = book;
-        this.steps = new RunSteps(book);
+        turns = new Turns(book);
+        admissions = new Admissions(book, turns);
+        steps = new RunSteps(book, admissions);
+        retirements = new Retirements(book);
     }
 
     public LedgerView view() {
@@ -49,71 +54,20 @@ public final class LedgerState {
     Reply apply(long index, long term, Command command, int entries) {
         book.advanceTo(index);
         Reply reply = switch (command) {
-            case Command.Admit admit -> admit(admit, entries);
+            case Command.Admit admit -> admissions.admit(admit, entries);
+            case Command.Refuse refuse -> admissions.refuse(refuse.refusal(), entries);
             case Command.Step step -> steps.apply(step, term, entries);
             case Command.Cancel cancel -> cancel(cancel.key());
             case Command.MarkPublished mark -> markPublished(mark.runId());
+            case Command.Retire retire -> retirements.retire(retire.key(), retire.forget());
+            case Command.MarkRetired mark -> retirements.markRetired(mark.runId());
             case Command.StartSeries start -> startSeries(start.name(), start.last());
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
             case Command.NoOp _ -> new Reply.Done();
         };
-        startWhatMayRun();
+        turns.startWhatMayRun();
         return reply;
-    }
-
-    private Reply admit(Command.Admit admit, int entries) {
-        Optional<Run> earlier = book.unfailedRun(admit.key());
-        if (earlier.isPresent()) {
-            return earlier.get().digest().equals(admit.digest())
-                    ? new Reply.Admitted(earlier.get(), true)
-                    : Refused.keyTaken(admit.key());
-        }
-        Optional<Run> twin = admit.drawsNumbers() && !admit.again() ? twinOf(admit) : Optional.empty();
-        if (twin.isPresent()) {
-            return new Refused(
-                    Reason.ALREADY_BILLED,
-                    ("The same SQL, variables and input already draw numbers under key '%s'."
-                                    + " Give --again to number them a second time.")
-                            .formatted(twin.get().key()));
-        }
-        if (book.undecided().size() >= MAX_UNDECIDED_RUNS) {
-            return new Refused(Reason.TOO_MANY_RUNS, MAX_UNDECIDED_RUNS + " runs are already queued or running");
-        }
-        String id = book.newRunId(admit.admittedAtMillis());
-        book.put(new Run(
-                id,
-                admit.key(),
-                admit.digest(),
-                admit.drawsNumbers(),
-                admit.admittedAtMillis(),
-                admit.deadlineMillis(),
-                State.QUEUED,
-                0,
-                entries,
-                Run.Result.NONE));
-        book.put(id, Execution.fresh(admit.plan(), 0, Collections.emptySortedMap()));
-        startWhatMayRun();
-        return new Reply.Admitted(book.runById(id).orElseThrow(), false);
-    }
-
-    private Optional<Run> twinOf(Command.Admit admit) {
-        return book.runs().stream()
-                .filter(run -> run.state() != State.FAILED && run.digest().equals(admit.digest()))
-                .findFirst();
-    }
-
-    /** A turn takes no entry of its own: it comes with the entry that admits the run or decides the one before it. */
-    private void startWhatMayRun() {
-        boolean seriesTaken = false;
-        for (Run run : book.undecided()) {
-            if (run.state() == State.QUEUED && !(run.drawsNumbers() && seriesTaken)) {
-                byte[] plan = book.execution(run.id()).orElseThrow().plan();
-                book.put(run.id(), Execution.fresh(plan, 0, book.series()));
-                book.put(run.in(State.RUNNING, run.result()));
-            }
-            seriesTaken |= run.drawsNumbers();
-        }
     }
 
     private Reply cancel(String key) {
@@ -156,24 +110,16 @@ public final class LedgerState {
             book.undecided().forEach(run -> steps.fail(run, "The ledger was recovered from its warehouse", ""));
         }
         unknown.stream()
-                .sorted(Comparator.comparingLong(Receipt::admittedAtMillis).thenComparing(Receipt::runId))
+                .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
+                        .thenComparing(Receipt::runId)
+                        .thenComparing(Receipt::retention))
                 .forEach(this::learn);
         return new Reply.Done();
     }
 
     private void learn(Receipt receipt) {
         receipt.seriesEnds().forEach(book::advanceSeries);
-        book.put(new Run(
-                receipt.runId(),
-                receipt.key(),
-                receipt.digest(),
-                receipt.drawsNumbers(),
-                receipt.admittedAtMillis(),
-                0,
-                State.PUBLISHED,
-                0,
-                0,
-                new Run.Result(receipt.drawn(), receipt.summary(), "")));
+        book.put(Run.of(receipt));
     }
 
     private Reply identify(String ledgerId) {

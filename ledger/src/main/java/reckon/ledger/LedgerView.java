@@ -30,6 +30,15 @@ public interface LedgerView {
     /** The queued and running runs, oldest first. */
     List<Run> undecided();
 
+    /** What a queued run waits for. Empty if its turn has come, and it only lacks a plan for what is published now. */
+    Optional<String> obstacleOf(Run queued);
+
+    /** The committed runs, as {@code published/} shows them once all are visible. */
+    PublishedRuns published();
+
+    /** The latest submissions that were turned away, oldest first. */
+    List<Refusal> refusals();
+
     /** Present while the run is queued or running. */
     Optional<Execution> execution(String runId);
 
@@ -39,7 +48,7 @@ public interface LedgerView {
     /** The last number of every series. */
     SortedMap<String, Long> series();
 
-    /** The receipts of runs that this ledger never committed. While there are any, nothing may be admitted. */
+    /** The receipts of runs that this ledger never committed, or never retired. While there are any, nothing may be admitted. */
     List<Receipt> unknownOf(List<Receipt> receipts);
 
     /** Safe to act on even when this view is stale, since a run that it has not heard of is open. */

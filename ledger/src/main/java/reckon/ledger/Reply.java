@@ -23,6 +23,13 @@ public sealed interface Reply {
                     "Key '%s' already has a run with other SQL, variables or input files. Use a new key."
                             .formatted(key));
         }
+
+        public static Refused retired(String key) {
+            return new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' was published, and its run has been retired. The key and its numbers stay used."
+                            .formatted(key));
+        }
     }
 
     enum Verdict {
@@ -39,6 +46,9 @@ public sealed interface Reply {
         KEY_TAKEN,
         /** The same work draws numbers under another key. */
         ALREADY_BILLED,
+        ALREADY_REPLACED,
+        /** Pipelines read the run's tables. */
+        STILL_READ,
         TOO_MANY_RUNS,
         NO_SUCH_RUN,
         /** The run is queued or has ended. */

@@ -1,8 +1,11 @@
 package reckon.ledger;
 
 import java.util.Collections;
+import java.util.Objects;
 import java.util.SortedMap;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
 
 /**
  * The small record that the ledger keeps of a key's latest run. It is a stored format.
@@ -22,7 +25,14 @@ public record Run(
         State state,
         int rounds,
         int logEntries,
-        Result result) {
+        Result result,
+        RunProfile profile,
+        Retention retention) {
+    public Run {
+        profile = Objects.requireNonNullElse(profile, RunProfile.UNRECORDED);
+        retention = Objects.requireNonNullElse(retention, Retention.KEPT);
+    }
+
     public enum State {
         QUEUED,
         RUNNING,
@@ -48,9 +58,80 @@ public record Run(
      */
     public record Result(SortedMap<String, Receipt.Numbers> drawn, String summary, String error) {
         static final Result NONE = new Result(Collections.emptySortedMap(), "", "");
+
+        /** Errors can quote a row, and a run's record is kept for good. */
+        private static final int MAX_ERROR_CHARACTERS = 4_000;
+
+        static Result failure(String error, String summary) {
+            String kept =
+                    error.length() <= MAX_ERROR_CHARACTERS ? error : error.substring(0, MAX_ERROR_CHARACTERS) + "...";
+            return new Result(Collections.emptySortedMap(), summary, kept);
+        }
+    }
+
+    static Run queued(String id, Command.Admit admit) {
+        return new Run(
+                id,
+                admit.key(),
+                admit.digest(),
+                admit.drawsNumbers(),
+                admit.admittedAtMillis(),
+                admit.deadlineMillis(),
+                State.QUEUED,
+                0,
+                0,
+                Result.NONE,
+                admit.profile(),
+                Retention.KEPT);
+    }
+
+    /** A retirement that the warehouse has recorded may not have deleted every file yet. */
+    static Run of(Receipt receipt) {
+        return new Run(
+                receipt.runId(),
+                receipt.key(),
+                receipt.digest(),
+                receipt.drawsNumbers(),
+                receipt.admittedAtMillis(),
+                0,
+                State.PUBLISHED,
+                0,
+                0,
+                new Result(receipt.drawn(), receipt.summary(), ""),
+                receipt.profile(),
+                receipt.retention() == Retention.KEPT ? Retention.KEPT : Retention.RETIRING);
+    }
+
+    /** @param seriesEnds where the series stood after it */
+    public Receipt receipt(String ledgerId, long logIndex, SortedMap<String, Long> seriesEnds) {
+        return new Receipt(
+                ledgerId,
+                logIndex,
+                id,
+                key,
+                digest,
+                drawsNumbers,
+                admittedAtMillis,
+                result.drawn(),
+                seriesEnds,
+                result.summary(),
+                profile,
+                retention);
     }
 
     Run in(State newState, Result newResult) {
+        return changed(newState, rounds, logEntries, newResult, retention);
+    }
+
+    Run plus(int moreRounds, int moreEntries) {
+        return changed(state, rounds + moreRounds, logEntries + moreEntries, result, retention);
+    }
+
+    Run with(Retention newRetention) {
+        return changed(state, rounds, logEntries, result, newRetention);
+    }
+
+    private Run changed(State newState, int newRounds, int newEntries, Result newResult, Retention newRetention) {
         return new Run(
                 id,
                 key,
@@ -59,22 +140,10 @@ public record Run(
                 admittedAtMillis,
                 deadlineMillis,
                 newState,
-                rounds,
-                logEntries,
-                newResult);
-    }
-
-    Run plus(int moreRounds, int moreEntries) {
-        return new Run(
-                id,
-                key,
-                digest,
-                drawsNumbers,
-                admittedAtMillis,
-                deadlineMillis,
-                state,
-                rounds + moreRounds,
-                logEntries + moreEntries,
-                result);
+                newRounds,
+                newEntries,
+                newResult,
+                profile,
+                newRetention);
     }
 }

@@ -3,6 +3,7 @@ package reckon.ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,12 @@ import reckon.plan.Receipt;
 
 /** The rules for a run between its admission and its end. */
 final class RunSteps {
-    /** Errors can quote a row, and a run's record is kept for good. */
-    private static final int MAX_ERROR_CHARACTERS = 4_000;
-
     private final Book book;
+    private final Admissions admissions;
 
-    RunSteps(Book book) {
+    RunSteps(Book book, Admissions admissions) {
         this.book = book;
+        this.admissions = admissions;
     }
 
     Reply apply(Command.Step step, long entryTerm, int entries) {
@@ -38,6 +38,7 @@ final class RunSteps {
         }
         return switch (step) {
             case Command.Fail fail -> fail(run, fail.error(), fail.summary());
+            case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution());
             case Command.Publish publish -> publish(run, publish);
@@ -51,9 +52,7 @@ final class RunSteps {
         if (run.state() == State.FAILED) {
             return new Reply.Changed(run);
         }
-        String kept = error.length() <= MAX_ERROR_CHARACTERS ? error : error.substring(0, MAX_ERROR_CHARACTERS) + "...";
-        return new Reply.Changed(
-                book.put(run.in(State.FAILED, new Run.Result(Collections.emptySortedMap(), summary, kept))));
+        return new Reply.Changed(book.put(run.in(State.FAILED, Run.Result.failure(error, summary))));
     }
 
     private Reply agree(Run run, Command.Agree agree) {
@@ -76,7 +75,7 @@ final class RunSteps {
             return refused;
         }
         Execution execution = executionOf(run);
-        book.put(run.id(), Execution.fresh(execution.plan(), number + 1, execution.series()));
+        book.put(run.id(), Execution.fresh(execution.plan(), execution.seen(), number + 1, execution.series()));
         return new Reply.Changed(book.put(run.plus(1, 0)));
     }
 
@@ -84,6 +83,10 @@ final class RunSteps {
         Refused refused = unlessExecuting(run, publish.execution());
         if (refused != null) {
             return refused;
+        }
+        Optional<Refused> overtaken = admissions.unlessReplaceable(run.profile());
+        if (overtaken.isPresent()) {
+            return overtaken.get();
         }
         SortedMap<String, Long> series = book.series();
         SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
@@ -107,20 +110,11 @@ final class RunSteps {
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {
         result.drawn().forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
-        Receipt receipt = new Receipt(
-                book.ledgerId(),
-                book.appliedIndex(),
-                run.id(),
-                run.key(),
-                run.digest(),
-                run.drawsNumbers(),
-                run.admittedAtMillis(),
-                result.drawn(),
-                book.series(),
-                result.summary());
+        Run committed = run.in(State.COMMITTED, result);
+        Receipt receipt = committed.receipt(book.ledgerId(), book.appliedIndex(), book.series());
         book.awaitPublication(new Publication(receipt, List.copyOf(publish.files())));
         // The entry that will mark it published is counted now, since its client does not wait for that one.
-        return new Reply.Changed(book.put(run.in(State.COMMITTED, result).plus(1, 1)));
+        return new Reply.Changed(book.put(committed.plus(1, 1)));
     }
 
     private @Nullable Refused unlessExecuting(Run run, int number) {

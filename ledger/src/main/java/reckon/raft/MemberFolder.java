@@ -47,6 +47,10 @@ final class MemberFolder {
                     ReckonException.Kind.USAGE,
                     "%s belongs to coordinator '%s', not '%s'".formatted(directory, label.id(), id));
         }
+        if (label.format() < Replica.FORMAT.version()) {
+            // An earlier release must stop here, and not at the first entry that it cannot read.
+            write(new Label(Replica.FORMAT.version(), id, label.founder()));
+        }
         return label;
     }
 

@@ -28,7 +28,8 @@ class ReplicaTest {
         Item item = new Item("uuids", 7, new byte[] {4}, List.of("attempt"));
         return List.of(
                 new Command.Identify("id"),
-                new Command.CatchUp(List.of(new Receipt("x", 9, "x-1-0", "old", "o", true, 0, drawn, ten, "{}"))),
+                new Command.CatchUp(
+                        List.of(new Receipt("x", 9, "x-1-0", "old", "o", true, 0, drawn, ten, "{}", null, null))),
                 new Command.StartSeries("CRN", 3),
                 new Command.Admit("published", "a", true, false, 1, 0, new byte[] {1}),
                 new Command.Admit("committed", "b", true, false, 1, 0, new byte[] {2}),
@@ -111,8 +112,8 @@ class ReplicaTest {
         byte[] snapshot = replay(entriesOf(history())).snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {2})).hasMessageContaining("has format 2");
-        assertThatThrownBy(() -> replay(List.of(new byte[] {2}))).hasMessageContaining("Log entry 0 has format 2");
+        assertThatThrownBy(() -> new Replica(new byte[] {3})).hasMessageContaining("has format 3");
+        assertThatThrownBy(() -> replay(List.of(new byte[] {3}))).hasMessageContaining("Log entry 0 has format 3");
     }
 
     private static List<byte[]> entriesOf(List<Command> commands) {

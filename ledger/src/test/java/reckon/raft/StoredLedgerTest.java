@@ -35,8 +35,8 @@ class StoredLedgerTest {
     @Test
     void refusesALaterFormat() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1)) {
-            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":2}");
-            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 2");
+            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":3}");
+            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 3");
         }
     }
 

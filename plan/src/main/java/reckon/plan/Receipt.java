@@ -1,5 +1,6 @@
 package reckon.plan;
 
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -20,7 +21,30 @@ public record Receipt(
         long admittedAtMillis,
         SortedMap<String, Numbers> drawn,
         SortedMap<String, Long> seriesEnds,
-        String summary) {
+        String summary,
+        RunProfile profile,
+        Retention retention) {
+    public Receipt {
+        profile = Objects.requireNonNullElse(profile, RunProfile.UNRECORDED);
+        retention = Objects.requireNonNullElse(retention, Retention.KEPT);
+    }
+
+    public Receipt retired() {
+        return new Receipt(
+                ledgerId,
+                logIndex,
+                runId,
+                key,
+                digest,
+                drawsNumbers,
+                admittedAtMillis,
+                drawn,
+                seriesEnds,
+                summary,
+                profile,
+                Retention.RETIRED);
+    }
+
     /** @param created whether the series did not exist before */
     public record Numbers(long first, long last, boolean created) {}
 }

@@ -10,14 +10,23 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
-/** The version in which this release stores one kind of thing. It reads no other. */
-public record StoredFormat(int version) {
+/**
+ * The version in which this release stores one kind of thing.
+ *
+ * @param oldest the first version that it reads. Its records give a default to every field that came later.
+ */
+public record StoredFormat(int version, int oldest) {
+    public StoredFormat(int version) {
+        this(version, version);
+    }
+
     /** @param what starts the sentence of the refusal */
     public void check(int found, String what) {
-        if (found != version) {
+        if (found < oldest || found > version) {
+            String known = oldest == version ? "format " + version : "formats " + oldest + " to " + version;
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "%s has format %d, and this release reads format %d".formatted(what, found, version));
+                    "%s has format %d, and this release reads %s".formatted(what, found, known));
         }
     }
 

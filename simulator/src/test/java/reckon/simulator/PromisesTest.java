@@ -50,7 +50,18 @@ class PromisesTest {
         Publication first = publication();
         Receipt r = first.receipt();
         var again = new Receipt(
-                r.ledgerId(), r.logIndex(), "other", r.key(), r.digest(), true, 0, r.drawn(), r.seriesEnds(), "");
+                r.ledgerId(),
+                r.logIndex(),
+                "other",
+                r.key(),
+                r.digest(),
+                true,
+                0,
+                r.drawn(),
+                r.seriesEnds(),
+                "",
+                r.profile(),
+                r.retention());
         assertThatThrownBy(() -> night.simulation.promises.publish(new Publication(again, first.files())))
                 .hasMessageContaining("published twice");
     }

@@ -13,6 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
@@ -54,8 +56,19 @@ class BucketInputTest extends InputFixture {
         Path file = input.copy("SELECT 7 AS id", "a.parquet");
         s3.upload(file, new S3Address(data.bucket(), data.key() + "won.parquet"));
         s3.upload(file, new S3Address(data.bucket(), data.key() + "lost.parquet"));
-        Receipt receipt =
-                new Receipt("ledger", 1, "run-1", "monday", "digest", false, 0, new TreeMap<>(), new TreeMap<>(), "{}");
+        Receipt receipt = new Receipt(
+                "ledger",
+                1,
+                "run-1",
+                "monday",
+                "digest",
+                false,
+                0,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                "{}",
+                RunProfile.UNRECORDED,
+                Retention.KEPT);
         OutputFile won = new OutputFile("lines", data + "won.parquet", 1, Files.size(file));
         Warehouse.open(root.toString(), s3).publish(new Publication(receipt, List.of(won)));
         Source source =

@@ -12,7 +12,9 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
+import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 
 /** What every kind of warehouse promises. */
@@ -163,6 +165,8 @@ abstract class WarehouseContract {
                 1_000,
                 new TreeMap<>(Map.of("INV", new Receipt.Numbers(1, 41, true))),
                 new TreeMap<>(Map.of("INV", 41L, "OLD", 5L)),
-                "{\"tasks\":3}");
+                "{\"tasks\":3}",
+                RunProfile.UNRECORDED,
+                Retention.KEPT);
     }
 }

@@ -1,0 +1,120 @@
+package reckon.ledger;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+import reckon.ledger.Run.State;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
+
+/** The rules by which a submission becomes a run. */
+final class Admissions {
+    private final Book book;
+    private final Turns turns;
+
+    Admissions(Book book, Turns turns) {
+        this.book = book;
+        this.turns = turns;
+    }
+
+    Reply admit(Command.Admit admit, int entries) {
+        Optional<Run> earlier = book.unfailedRun(admit.key());
+        if (earlier.isPresent()) {
+            return attach(admit, earlier.get());
+        }
+        Optional<Refused> refused = unlessReplaceable(admit.profile()).or(() -> twinAmong(book.runs(), admit));
+        if (refused.isPresent()) {
+            return refused.get();
+        }
+        if (book.undecided().size() >= LedgerState.MAX_UNDECIDED_RUNS) {
+            return new Refused(
+                    Reason.TOO_MANY_RUNS, LedgerState.MAX_UNDECIDED_RUNS + " runs are already queued or running");
+        }
+        String id = book.newRunId(admit.admittedAtMillis());
+        queue(Run.queued(id, admit).plus(0, entries), admit);
+        return new Reply.Admitted(book.runById(id).orElseThrow(), false);
+    }
+
+    private static Reply attach(Command.Admit admit, Run run) {
+        if (run.retention() != Retention.KEPT) {
+            return Refused.retired(run.key());
+        }
+        String replaces = admit.profile().replaces();
+        if (replaces != null && !replaces.equals(run.profile().replaces())) {
+            return new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' already has a run, which does not replace '%s'. A replacement needs a key of its own."
+                            .formatted(run.key(), replaces));
+        }
+        return run.digest().equals(admit.digest()) ? new Reply.Admitted(run, true) : Refused.keyTaken(admit.key());
+    }
+
+    /** The run keeps its id and its place in the queue. */
+    Reply replan(Run run, Command.Admit admit) {
+        if (run.state() != State.QUEUED) {
+            return new Reply.Changed(run);
+        }
+        // Later runs were compared with this one when they came, unless its input has changed since.
+        boolean sameInput = run.digest().equals(admit.digest());
+        List<Run> others = book.runs().stream()
+                .takeWhile(other -> !(sameInput && other.id().equals(run.id())))
+                .filter(other -> !other.id().equals(run.id()))
+                .toList();
+        Optional<Refused> refused = unlessReplaceable(admit.profile()).or(() -> twinAmong(others, admit));
+        if (refused.isPresent()) {
+            return refused.get();
+        }
+        queue(Run.queued(run.id(), admit).plus(run.rounds() + 1, run.logEntries()), admit);
+        return new Reply.Changed(book.runById(run.id()).orElseThrow());
+    }
+
+    private void queue(Run run, Command.Admit admit) {
+        book.put(run);
+        book.put(run.id(), Execution.fresh(admit.plan(), admit.seen(), 0, Collections.emptySortedMap()));
+        turns.startWhatMayRun();
+    }
+
+    /** A key's run that has not failed keeps its record, whatever is submitted under that key. */
+    Reply refuse(Refusal refusal, int entries) {
+        Run.Result result = Run.Result.failure(refusal.error(), "");
+        book.note(new Refusal(refusal.key(), refusal.submittedAtMillis(), result.error()));
+        if (book.unfailedRun(refusal.key()).isEmpty()) {
+            var bare = new Command.Admit(refusal.key(), "", false, false, refusal.submittedAtMillis(), 0, new byte[0]);
+            book.put(Run.queued(book.newRunId(refusal.submittedAtMillis()), bare)
+                    .plus(0, entries)
+                    .in(State.FAILED, result));
+        }
+        return new Reply.Done();
+    }
+
+    /** Asked at admission and again at the commit, since two replacements can be under way at once. */
+    Optional<Refused> unlessReplaceable(RunProfile profile) {
+        String key = profile.replaces();
+        if (key == null) {
+            return Optional.empty();
+        }
+        List<Run> line = book.published().lineFrom(key);
+        if (line.isEmpty()) {
+            return Optional.of(new Refused(
+                    Reason.NO_SUCH_RUN,
+                    "No run is published under key '%s', so there is nothing to replace.".formatted(key)));
+        }
+        return book.published()
+                .replacementOf(key)
+                .map(other -> new Refused(
+                        Reason.ALREADY_REPLACED,
+                        "Run '%s' is already replaced by '%s'. To correct it once more, give --replaces '%s'."
+                                .formatted(key, other, other)));
+    }
+
+    private Optional<Refused> twinAmong(List<Run> runs, Command.Admit admit) {
+        List<Run> replaced = book.published().lineFrom(admit.profile().replaces());
+        return Twins.refusal(
+                admit,
+                runs.stream()
+                        .filter(run -> run.state() != State.FAILED && !replaced.contains(run))
+                        .toList());
+    }
+}

@@ -1,0 +1,104 @@
+package reckon.ledger;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.PublishedPath;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
+
+/** What {@code published/} shows at one moment. It never changes. */
+public final class PublishedRuns {
+    private final Map<String, Run> byKey = new LinkedHashMap<>();
+    private final Map<String, String> replacements = new HashMap<>();
+
+    /** @param committed oldest first */
+    public PublishedRuns(List<Run> committed) {
+        for (Run run : committed) {
+            byKey.put(run.key(), run);
+            String replaced = run.profile().replaces();
+            if (replaced != null) {
+                replacements.put(replaced, run.key());
+            }
+        }
+    }
+
+    /** Oldest first, with those that are replaced or retired. */
+    public List<Run> all() {
+        return List.copyOf(byKey.values());
+    }
+
+    /** The key of the run that has replaced this one. */
+    public Optional<String> replacementOf(String key) {
+        return Optional.ofNullable(replacements.get(key));
+    }
+
+    /** The run of a key that is being replaced, then the one which that replaced, and so on. */
+    public List<Run> lineFrom(@Nullable String key) {
+        List<Run> line = new ArrayList<>();
+        for (Run run = byKey.get(key);
+                run != null && !line.contains(run);
+                run = byKey.get(run.profile().replaces())) {
+            line.add(run);
+        }
+        return line;
+    }
+
+    /**
+     * The keys under which a path finds a run. A replacement stands in for what it replaced, or a path such as {@code
+     * night-*} would lose a night that was corrected under the key {@code fix}.
+     *
+     * @param replaces the key that the reader is replacing
+     */
+    public List<String> keysShowing(Run run, PublishedPath path, @Nullable String replaces) {
+        if (run.retention() != Retention.KEPT) {
+            return List.of();
+        }
+        if (replacements.containsKey(run.key()) || run.key().equals(replaces)) {
+            return path.names(run.key()) ? List.of(run.key()) : List.of();
+        }
+        return keysOf(run.key(), run.profile(), path);
+    }
+
+    /** The keys under which a path finds a run while that is neither replaced nor retired. */
+    public List<String> keysOf(String key, RunProfile profile, PublishedPath path) {
+        Stream<String> inherited =
+                lineFrom(profile.replaces()).stream().map(Run::key).filter(Predicate.not(path::names));
+        return Stream.concat(Stream.of(key), inherited).filter(path::matchesKey).toList();
+    }
+
+    /** The ids of the runs that a reader sees, sorted. */
+    public List<String> seenBy(RunProfile reader) {
+        List<PublishedPath> paths = reader.paths();
+        return byKey.values().stream()
+                .filter(run -> paths.stream().anyMatch(path -> shows(run, path, reader.replaces())))
+                .map(Run::id)
+                .sorted()
+                .toList();
+    }
+
+    boolean shows(Run run, PublishedPath path, @Nullable String replaces) {
+        return hasTableFor(run, path, keysShowing(run, path, replaces));
+    }
+
+    /** Whether publishing a run changes what one of the paths shows, by its own tables or by hiding another's. */
+    boolean wouldChange(Run writer, List<PublishedPath> paths) {
+        Stream<Run> hidden = lineFrom(writer.profile().replaces()).stream().limit(1);
+        return Stream.concat(Stream.of(writer), hidden)
+                .anyMatch(run -> paths.stream()
+                        .anyMatch(path -> hasTableFor(run, path, keysOf(run.key(), run.profile(), path))));
+    }
+
+    private static boolean hasTableFor(Run run, PublishedPath path, List<String> keys) {
+        return keys.stream()
+                .anyMatch(key -> !run.profile().recorded()
+                        || run.profile().tables().stream()
+                                .anyMatch(table -> path.matches(key, table) || path.matchesButForCase(key, table)));
+    }
+}

@@ -1,0 +1,69 @@
+package reckon.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import reckon.ledger.Run.State;
+import reckon.plan.PublishedPath;
+
+/**
+ * When a queued run may start. Two runs that both draw numbers, or of which one reads what the other writes, start in
+ * the order of their admission, and a reader sees all that started before it. So the outcome is that of running them one
+ * after another.
+ */
+final class Turns {
+    private final Book book;
+
+    Turns(Book book) {
+        this.book = book;
+    }
+
+    /** A turn takes no entry of its own: it comes with the entry that admits the run or ends the one before it. */
+    void startWhatMayRun() {
+        for (Run run : book.undecided()) {
+            if (run.state() == State.QUEUED && obstacleOf(run).isEmpty()) {
+                Execution execution = book.execution(run.id()).orElseThrow();
+                if (isCurrent(run, execution)) {
+                    book.put(run.id(), Execution.fresh(execution.plan(), execution.seen(), 0, book.series()));
+                    book.put(run.in(State.RUNNING, run.result()));
+                }
+            }
+        }
+    }
+
+    /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
+    Optional<String> obstacleOf(Run run) {
+        List<PublishedPath> paths = run.profile().paths();
+        for (Run earlier : before(run)) {
+            if (run.drawsNumbers() && earlier.drawsNumbers() && earlier.state().isUndecided()) {
+                return Optional.of("run '" + earlier.key() + "', which is numbering");
+            }
+            if (!paths.isEmpty() && book.published().wouldChange(earlier, paths)) {
+                return Optional.of("run '" + earlier.key() + "', whose tables it reads");
+            }
+            // Once a reader has started, its files are pinned and no writer needs to wait for it.
+            if (earlier.state() == State.QUEUED
+                    && book.published().wouldChange(run, earlier.profile().paths())) {
+                return Optional.of("run '" + earlier.key() + "', which reads its tables and goes first");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The runs that come first and are not visible yet. */
+    private List<Run> before(Run run) {
+        List<Run> runs = new ArrayList<>();
+        book.undecided().stream()
+                .takeWhile(other -> !other.id().equals(run.id()))
+                .forEach(runs::add);
+        book.unpublished()
+                .forEach(publication ->
+                        runs.add(book.runById(publication.receipt().runId()).orElseThrow()));
+        return runs;
+    }
+
+    private boolean isCurrent(Run run, Execution execution) {
+        return run.profile().reads().isEmpty()
+                || execution.seen().equals(book.published().seenBy(run.profile()));
+    }
+}

@@ -1,0 +1,10 @@
+package reckon.plan;
+
+/** Whether a published run still has its files. It is a stored format. */
+public enum Retention {
+    KEPT,
+    /** No run that starts from now on sees it. Its files stay for those that are reading them. */
+    RETIRING,
+    /** Only its record is left, so its key and numbers stay used. */
+    RETIRED
+}

@@ -1,0 +1,24 @@
+package reckon.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a run bears on other runs. It is settled at admission, and the ledger and the warehouse keep it for good.
+ *
+ * @param recorded false for a run of stored format 1, which may have read and written any table
+ * @param tables the names of its outputs
+ * @param reads its paths under {@code published/}
+ * @param replaces the key of the run that it corrects
+ */
+public record RunProfile(
+        boolean recorded,
+        List<String> tables,
+        List<String> reads,
+        @Nullable String replaces) {
+    public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
+
+    public List<PublishedPath> paths() {
+        return reads.stream().map(PublishedPath::new).toList();
+    }
+}
