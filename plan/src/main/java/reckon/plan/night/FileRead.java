@@ -1,0 +1,10 @@
+package reckon.plan.night;
+
+/**
+ * The bytes of a file that one split was made from. It is a stored format.
+ *
+ * @param stamp the identity and times of the copy that was read; while they stand, so do its bytes
+ * @param extents how many bytes were left out and how many were read, by turns from the start of the file
+ * @param crc of those bytes at their places. If they are the whole file, it is the file's CRC-32C.
+ */
+public record FileRead(String path, String stamp, long[] extents, int crc) {}

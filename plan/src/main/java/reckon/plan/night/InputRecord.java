@@ -1,0 +1,55 @@
+package reckon.plan.night;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.plan.Source;
+import reckon.plan.StoredFormat;
+
+/**
+ * The version of each input file that a run's result rests on. The warehouse keeps it with the run.
+ *
+ * @param root the folder or address that the paths were under
+ * @param files sorted by path
+ */
+public record InputRecord(String root, List<File> files) {
+    private static final StoredFormat FORMAT = new StoredFormat(1);
+
+    /** @param reads none if no task had to open it */
+    public record File(String path, long bytes, String fingerprint, List<FileRead> reads) {}
+
+    public static InputRecord of(String root, List<Source> sources, List<Scanned> scans) {
+        Map<String, List<FileRead>> reads =
+                scans.stream().flatMap(scan -> scan.reads().stream()).collect(groupingBy(FileRead::path));
+        return new InputRecord(
+                root,
+                pinnedFiles(sources).values().stream()
+                        .map(file -> new File(
+                                file.path(),
+                                file.bytes(),
+                                file.fingerprint(),
+                                reads.getOrDefault(file.path(), List.of())))
+                        .toList());
+    }
+
+    /** By path. Tables of earlier runs are no part of the input. */
+    public static SortedMap<String, Source.PinnedFile> pinnedFiles(List<Source> sources) {
+        SortedMap<String, Source.PinnedFile> files = new TreeMap<>();
+        sources.stream()
+                .filter(source -> !source.spec().published())
+                .flatMap(source -> source.files().stream())
+                .forEach(file -> files.putIfAbsent(file.path(), file));
+        return files;
+    }
+
+    public byte[] encode() {
+        return FORMAT.pack(this);
+    }
+
+    public static InputRecord decode(byte[] bytes) {
+        return FORMAT.unpack(bytes, InputRecord.class, "The record of a run's input");
+    }
+}

@@ -1,0 +1,77 @@
+package reckon.plan.night;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What a run bills, as far as the ledger needs it to refuse a second bill. Admission settles all but the samples, which
+ * the run's scans supply. It is a stored format, and so are the recipes of its hashes.
+ *
+ * @param request a hash of what a repeated key must repeat: SQL, variables, and the input's paths and sizes
+ * @param identity a hash that is equal only for runs that are sure to bill the same, so that none has to be run to tell
+ * @param formerDigest the digest under which a run of stored format 1 billed this night, or empty
+ * @param mayOverlap whether it may bill an earlier run's rows: it leaves out what that billed, or is told to bill again
+ * @param variables a hash of the value of each one that the pipeline reads
+ * @param covers if its largest source is other pipelines' published tables, a hash of their files; else empty
+ * @param sources its largest sources of input, the largest first
+ */
+public record Night(
+        String timeZone,
+        String request,
+        String identity,
+        String formerDigest,
+        boolean mayOverlap,
+        SortedMap<String, String> variables,
+        String covers,
+        List<Billed> sources) {
+    /**
+     * @param source its index in the run's plan
+     * @param name for messages
+     * @param fields a hash of its format and the names of its columns
+     */
+    public record Billed(int source, String name, String fields, RowSample sample) {
+        private boolean mostlyShares(Billed other) {
+            return sample.mostlyShares(other.sample, fields.equals(other.fields));
+        }
+    }
+
+    /** With the samples that the tasks of its run took. */
+    public Night sampled(List<Scanned> scans) {
+        List<Billed> sampled = sources.stream()
+                .map(billed -> new Billed(
+                        billed.source(),
+                        billed.name(),
+                        billed.fields(),
+                        scans.stream()
+                                .filter(scan -> scan.source() == billed.source())
+                                .map(Scanned::sample)
+                                .reduce(RowSample.NONE, RowSample::union)))
+                .toList();
+        return new Night(timeZone, request, identity, formerDigest, mayOverlap, variables, covers, sampled);
+    }
+
+    /** Whether it is for the same values of the variables that both read, and over mostly the same rows. */
+    public boolean repeats(Night earlier) {
+        boolean sameValues = variables.entrySet().stream()
+                .allMatch(own -> own.getValue().equals(earlier.variables.getOrDefault(own.getKey(), own.getValue())));
+        if (!sameValues || !(covers.isEmpty() || covers.equals(earlier.covers))) {
+            return false;
+        }
+        if (sources.isEmpty() || earlier.sources.isEmpty()) {
+            return !covers.isEmpty();
+        }
+        // On a quiet night the customers may be the largest source. The other night's events then tell the two apart.
+        boolean ownIsThere = earlier.hasRowsOf(sources.getFirst());
+        boolean earlierIsHere = hasRowsOf(earlier.sources.getFirst());
+        return (ownIsThere && (earlierIsHere || !hasFieldsOf(earlier.sources.getFirst())))
+                || (earlierIsHere && !earlier.hasFieldsOf(sources.getFirst()));
+    }
+
+    private boolean hasRowsOf(Billed other) {
+        return sources.stream().anyMatch(other::mostlyShares);
+    }
+
+    private boolean hasFieldsOf(Billed other) {
+        return sources.stream().anyMatch(own -> own.fields().equals(other.fields()));
+    }
+}

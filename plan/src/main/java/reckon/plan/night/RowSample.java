@@ -1,0 +1,71 @@
+package reckon.plan.night;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples of one source's rows, or of those that one task met. It is a stored format.
+ *
+ * @param whole of the rows with every column that their files store; only for some sources
+ * @param scanned of the rows as a scan gave them, by a hash of the names and types of its columns
+ * @param columns of the values of a few of those columns, by name and type
+ */
+public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanned, SortedMap<String, Sketch> columns) {
+    public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>());
+
+    public static final int WHOLE_HASHES = 256;
+    public static final int SCANNED_HASHES = 128;
+    public static final int COLUMN_HASHES = 32;
+
+    /** A column with fewer values, such as a status, is the same every night. */
+    private static final int LEAST_COLUMN_HASHES = 16;
+
+    public RowSample union(RowSample other) {
+        return new RowSample(
+                whole == null ? other.whole : other.whole == null ? whole : whole.union(other.whole, WHOLE_HASHES),
+                union(scanned, other.scanned, SCANNED_HASHES),
+                union(columns, other.columns, COLUMN_HASHES));
+    }
+
+    /**
+     * Decides by the best evidence that both have: whole rows, else rows of the same columns, else single columns.
+     *
+     * @param sameFields whether both sources have the same format and columns, so that whole rows could be equal
+     */
+    boolean mostlyShares(RowSample other, boolean sameFields) {
+        if (whole != null && other.whole != null) {
+            boolean shared = whole.mostlyShares(other.whole);
+            if (shared || sameFields) {
+                return shared;
+            }
+        }
+        List<Boolean> byRows = verdicts(scanned, other.scanned, 0);
+        if (!byRows.isEmpty()) {
+            return !byRows.contains(false);
+        }
+        List<Boolean> byColumns = verdicts(columns, other.columns, LEAST_COLUMN_HASHES);
+        return !byColumns.isEmpty() && !byColumns.contains(false);
+    }
+
+    private static List<Boolean> verdicts(Map<String, Sketch> own, Map<String, Sketch> others, int leastHashes) {
+        return own.entrySet().stream()
+                .filter(entry -> entry.getValue().hashes().size() >= leastHashes)
+                .<Boolean>mapMulti((entry, verdicts) -> {
+                    Sketch other = others.get(entry.getKey());
+                    if (other != null && other.hashes().size() >= leastHashes) {
+                        verdicts.accept(entry.getValue().mostlyShares(other));
+                    }
+                })
+                .toList();
+    }
+
+    private static SortedMap<String, Sketch> union(
+            SortedMap<String, Sketch> first, SortedMap<String, Sketch> second, int size) {
+        SortedMap<String, Sketch> both = new TreeMap<>(first);
+        second.forEach((name, sketch) -> both.merge(name, sketch, (one, other) -> one.union(other, size)));
+        return both;
+    }
+}
