@@ -34,18 +34,23 @@ public final class Reckon {
     }
 
     public static Result call(Map<String, String> environment, Object... arguments) {
+        ProcessBuilder builder = Installation.reckon(
+                List.of(), Arrays.stream(arguments).map(Object::toString).toList());
+        builder.environment().putAll(environment);
+        return call(builder);
+    }
+
+    /** Runs any command to its end. */
+    public static Result call(ProcessBuilder builder) {
         try {
             Path out = Files.createTempFile("reckon", ".out");
             Path err = Files.createTempFile("reckon", ".err");
-            ProcessBuilder builder = Installation.reckon(
-                    List.of(), Arrays.stream(arguments).map(Object::toString).toList());
-            builder.environment().putAll(environment);
             Process process = builder.redirectOutput(out.toFile())
                     .redirectError(err.toFile())
                     .start();
             try {
                 assertThat(process.waitFor(10, TimeUnit.MINUTES))
-                        .as("%s ends", List.of(arguments))
+                        .as("%s ends", builder.command())
                         .isTrue();
                 return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
             } finally {
