@@ -35,15 +35,31 @@ final class BucketStore implements Store {
     private List<Entry> listObjects(List<Glob> globs) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
-            for (S3Store.Listed object : s3.list(root.bucket(), root.folderPrefix() + glob.prefix())) {
-                String path =
-                        object.address().key().substring(root.folderPrefix().length());
-                if (glob.matches(path) && !path.endsWith("/")) {
-                    found.put(path, new Entry(path, object.bytes(), 0, object.version()));
-                }
-            }
+            SortedMap<String, Entry> near = objects(glob.prefix());
+            Listing listing = new Listing(glob);
+            near.values().stream()
+                    .filter(entry -> glob.matches(entry.path()) && !entry.path().endsWith("/"))
+                    .forEach(listing::add);
+            found.putAll(listing.checked(
+                    folder -> namesIn(folder, folder.startsWith(glob.prefix()) ? near : objects(folder)),
+                    parallelism()));
         }
         return List.copyOf(found.values());
+    }
+
+    private SortedMap<String, Entry> objects(String prefix) {
+        SortedMap<String, Entry> objects = new TreeMap<>();
+        for (S3Store.Listed object : s3.list(root.bucket(), root.folderPrefix() + prefix)) {
+            String path = object.address().key().substring(root.folderPrefix().length());
+            objects.put(path, new Entry(path, object.bytes(), 0, object.version()));
+        }
+        return objects;
+    }
+
+    private static List<String> namesIn(String folder, SortedMap<String, Entry> objects) {
+        return objects.subMap(folder, folder + Character.MAX_VALUE).keySet().stream()
+                .map(path -> path.substring(folder.length()))
+                .toList();
     }
 
     private List<Entry> listPublished(List<Glob> globs) {

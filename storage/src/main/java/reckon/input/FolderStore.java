@@ -13,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 
 /** A local or mounted folder. Links are followed as long as they stay inside it. */
@@ -30,7 +31,9 @@ final class FolderStore implements Store {
             for (Glob glob : globs) {
                 // A warehouse that cannot be examined must not pass for one in which nothing was billed yet.
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
-                    visit(confined(glob.prefix()), glob.prefix(), glob, found);
+                    Listing listing = new Listing(glob);
+                    visit(confined(glob.prefix()), glob.prefix(), glob, listing);
+                    found.putAll(listing.checked(this::namesIn, 1));
                 }
             }
         } catch (IOException e) {
@@ -39,7 +42,21 @@ final class FolderStore implements Store {
         return List.copyOf(found.values());
     }
 
-    private void visit(Path location, String path, Glob glob, SortedMap<String, Entry> found) throws IOException {
+    private List<String> namesIn(String folder) {
+        if (!Files.isDirectory(root.resolve(folder))) {
+            return List.of();
+        }
+        try (Stream<Path> children = Files.list(root.resolve(folder))) {
+            return Stream.concat(
+                            Stream.of(""),
+                            children.map(child -> child.getFileName().toString()))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void visit(Path location, String path, Glob glob, Listing found) throws IOException {
         boolean matches = glob.matches(path);
         if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
             return;
@@ -59,13 +76,8 @@ final class FolderStore implements Store {
                 }
             }
         } else if (attributes.isRegularFile() && matches) {
-            found.put(
-                    path,
-                    new Entry(
-                            path,
-                            attributes.size(),
-                            attributes.lastModifiedTime().toMillis(),
-                            ""));
+            found.add(new Entry(
+                    path, attributes.size(), attributes.lastModifiedTime().toMillis(), ""));
         } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
             try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
                 for (Path child : children) {

@@ -10,47 +10,77 @@ import java.util.regex.PatternSyntaxException;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 
-/** A path under the root with {@code *}, {@code ?}, {@code [..]} and {@code **}, as DuckDB matches them. */
+/**
+ * A path under the root with {@code *}, {@code ?}, {@code [..]} and {@code **}, as DuckDB matches them, or a folder. As in
+ * Spark, no wildcard matches a hidden name: writers keep unfinished and abandoned files under those.
+ */
 final class Glob {
     private static final int MAX_LENGTH = 4096;
     private static final int MAX_STARS = 16;
 
+    /** At the start of a name. One such as {@code _day=1} is a folder key. */
+    private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
+
+    private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
+    private static final Pattern PARQUET =
+            Pattern.compile("(?i)\\.(parquet|parq|pq)(\\.(gz|gzip|snappy|zst|zstd))?\\z");
+    private static final Pattern CSV = Pattern.compile("(?i)\\.csv(\\.(gz|zst))?\\z");
+
+    /** Notes, checksums and markers, which hold no rows. */
+    private static final Pattern NO_DATA = Pattern.compile(
+            "(?i)((^|/)(readme(\\.txt)?|success|done|(md5|sha\\d+)sums)|\\.(md|crc|md5|sha\\d+|done|ok)|_\\$folder\\$)\\z");
+
     private final String text;
+    private final SourceSpec spec;
+
     /** The names before the first wildcard, with a slash between them. */
     private final String prefix;
 
     private final Pattern files;
     private final List<Pattern> folders = new ArrayList<>();
+    private final boolean isPlain;
     private final boolean anyDepth;
+    private final boolean entersHiddenFolders;
 
     static List<Glob> allOf(SourceSpec spec) {
-        String extension = spec.format().name().toLowerCase(Locale.ROOT);
-        return spec.globs().stream().map(text -> new Glob(text, extension)).toList();
+        return spec.globs().stream().map(text -> new Glob(text, spec)).toList();
     }
 
-    /** @param extension of the files that a plain path stands for if it is a folder */
-    Glob(String text, String extension) {
+    private Glob(String text, SourceSpec spec) {
         this.text = text;
+        this.spec = spec;
         List<String> names = namesOf(text);
         int plain = (int) names.stream().takeWhile(name -> !hasWildcard(name)).count();
         prefix = String.join("/", names.subList(0, plain));
-        anyDepth = names.contains("**") || plain == names.size();
+        isPlain = plain == names.size();
+        anyDepth = names.contains("**") || isPlain;
+        // A run's key or table may start with _, and all that is published is finished.
+        String visible = spec.published() ? "" : "(?!" + HIDDEN + ")";
+        String anyFolders = "(?:" + visible + "[^/]*/)*";
+        String anyFile = anyFolders + visible + "[^/]+";
         StringBuilder regex = new StringBuilder();
         for (int i = 0; i < names.size(); i++) {
             boolean last = i == names.size() - 1;
             if (names.get(i).equals("**")) {
-                regex.append(last ? ".+" : "(?:.*/)?");
+                regex.append(last ? anyFile : anyFolders);
             } else {
-                regex.append(regexOf(names.get(i))).append(last ? "" : "/");
-                if ((!last || plain == names.size()) && folders.size() == i) {
-                    folders.add(compile(regexOf(names.get(i))));
+                String name = (spellsHidden(names.get(i)) ? "" : visible) + regexOf(names.get(i));
+                regex.append(name).append(last ? "" : "/");
+                if ((!last || isPlain) && folders.size() == i) {
+                    folders.add(compile(name));
                 }
             }
         }
-        if (plain == names.size()) {
-            regex.append(names.isEmpty() ? ".*\\." + extension : "(?:/.*\\." + extension + ")?");
+        if (isPlain) {
+            regex.append(names.isEmpty() ? anyFile : "(?:/" + anyFile + ")?");
         }
         files = compile(regex.toString());
+        entersHiddenFolders =
+                spec.published() || names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
+    }
+
+    private static boolean spellsHidden(String name) {
+        return SPELLED_HIDDEN.matcher(name).lookingAt();
     }
 
     /** Makes DuckDB read exactly this file, whatever characters its name has. */
@@ -63,18 +93,47 @@ final class Glob {
     }
 
     boolean matches(String path) {
-        return files.matcher(path).matches();
+        if (!files.matcher(path).matches()) {
+            return false;
+        }
+        return spec.published()
+                ? !isForeign(path)
+                : !(isForeign(path) && NO_DATA.matcher(path).find());
+    }
+
+    /** Whether a file that this path takes in as a folder has the name of another format. */
+    boolean isForeign(String path) {
+        Pattern data = spec.format() == SourceSpec.Format.CSV ? CSV : PARQUET;
+        return isPlain && !path.equals(prefix) && !data.matcher(path).find();
+    }
+
+    boolean mayReachTables() {
+        return spec.format() == SourceSpec.Format.PARQUET && !spec.published();
+    }
+
+    SourceSpec.Format format() {
+        return spec.format();
+    }
+
+    /** For a folder: a glob for its files with the usual extension. */
+    String explicit() {
+        return (prefix.isEmpty() ? "" : prefix + "/") + "**/*."
+                + format().name().toLowerCase(Locale.ROOT);
     }
 
     /** Whether a file somewhere in this folder could match. */
     boolean mayMatchIn(String folder) {
         String[] names = folder.split("/");
-        for (int i = 0; i < Math.min(names.length, folders.size()); i++) {
-            if (!folders.get(i).matcher(names[i]).matches()) {
+        for (int i = 0; i < names.length; i++) {
+            boolean open = i < folders.size()
+                    ? folders.get(i).matcher(names[i]).matches()
+                    : anyDepth
+                            && (entersHiddenFolders || !HIDDEN.matcher(names[i]).lookingAt());
+            if (!open) {
                 return false;
             }
         }
-        return anyDepth || names.length <= folders.size();
+        return true;
     }
 
     private static List<String> namesOf(String text) {

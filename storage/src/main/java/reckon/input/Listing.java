@@ -1,0 +1,96 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import reckon.plan.ReckonException;
+
+/** The files that one glob finds in a store, unless reading just those would give a wrong table. */
+final class Listing {
+    /** Each takes about a kilobyte of the leader's memory while a run is admitted. */
+    static final int MAX_FILES = 500_000;
+
+    private static final int MAX_NAMED = 5;
+
+    /** Only its log says which files of such a table are current, and which of their rows are deleted. */
+    private record TableFormat(String name, String log, Pattern entry) {}
+
+    private static final List<TableFormat> TABLE_FORMATS = List.of(
+            new TableFormat("a Delta table", "_delta_log", Pattern.compile("")),
+            new TableFormat("an Iceberg table", "metadata", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
+            new TableFormat("a Hudi table", ".hoodie", Pattern.compile("")),
+            new TableFormat("a Paimon table", "snapshot", Pattern.compile("^snapshot-\\d+$")),
+            new TableFormat("the output of a Spark stream", "_spark_metadata", Pattern.compile("")));
+
+    private final Glob glob;
+    private final SortedMap<String, Store.Entry> found = new TreeMap<>();
+
+    Listing(Glob glob) {
+        this.glob = glob;
+    }
+
+    void add(Store.Entry entry) {
+        found.put(entry.path(), entry);
+        if (found.size() > MAX_FILES) {
+            throw new ReckonException(
+                    DATA, "More than " + MAX_FILES + " files match '" + glob + "'. Merge them, or split the run.");
+        }
+    }
+
+    /**
+     * @param namesIn what a folder holds, where it may stand for itself as the empty name
+     * @param threads how many may ask it at once
+     */
+    SortedMap<String, Store.Entry> checked(Function<String, Collection<String>> namesIn, int threads) {
+        // A file that is named in full is the user's own choice.
+        if (glob.mayReachTables() && !found.containsKey(glob.prefix())) {
+            refuseTables(namesIn, threads);
+        }
+        List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
+        if (!others.isEmpty()) {
+            String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
+                    + (others.size() > MAX_NAMED ? " and " + (others.size() - MAX_NAMED) + " more" : "");
+            throw new ReckonException(
+                    DATA,
+                    "The folder '" + glob + "' also holds " + named + ", which by name is no " + glob.format()
+                            + " file. Move it away, start its name with _, or choose files with a glob such as '"
+                            + glob.explicit() + "'.");
+        }
+        return found;
+    }
+
+    private void refuseTables(Function<String, Collection<String>> namesIn, int threads) {
+        SortedSet<String> folders = new TreeSet<>(List.of("", glob.prefix().isEmpty() ? "" : glob.prefix() + "/"));
+        for (String path : found.keySet()) {
+            int slash = path.lastIndexOf('/');
+            for (; slash > 0; slash = path.lastIndexOf('/', slash - 1)) {
+                folders.add(path.substring(0, slash + 1));
+            }
+        }
+        Parallel.map(TABLE_FORMATS, threads, format -> refusalOf(format, folders, namesIn)).stream()
+                .flatMap(Optional::stream)
+                .findFirst()
+                .ifPresent(refusal -> {
+                    throw new ReckonException(DATA, refusal);
+                });
+    }
+
+    private Optional<String> refusalOf(
+            TableFormat format, SortedSet<String> folders, Function<String, Collection<String>> namesIn) {
+        return folders.stream()
+                .filter(folder -> namesIn.apply(folder + format.log() + "/").stream()
+                        .anyMatch(format.entry().asPredicate()))
+                .findFirst()
+                .map(folder -> "'" + glob + "' reads from " + format.name() + ", as " + folder + format.log()
+                        + " shows. Its folder also holds removed and uncommitted rows, which Reckon cannot tell from"
+                        + " the current ones. Export the table to plain Parquet files in another folder.");
+    }
+}

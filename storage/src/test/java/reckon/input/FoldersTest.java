@@ -1,0 +1,90 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.SourceSpec;
+import reckon.plan.SourceSpec.Format;
+import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
+
+/** Which files a path stands for, in a folder and in a bucket. */
+class FoldersTest extends InputFixture {
+    private Store store(boolean bucket, String... paths) throws Exception {
+        S3Address root = bucket ? LocalS3.shared().newBucket().resolve("night") : null;
+        for (String path : paths) {
+            input.write(path, "x");
+            if (bucket) {
+                LocalS3.shared().store().upload(input.root.resolve(path), root.resolve(path));
+            }
+        }
+        return bucket ? new BucketStore(LocalS3.shared().store(), root.toString(), false) : new FolderStore(input.root);
+    }
+
+    private static List<String> list(Store store, Format format, String glob) {
+        return store.list(Glob.allOf(new SourceSpec(format, List.of(glob), new TreeMap<>(), false))).stream()
+                .map(Store.Entry::path)
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hiddenNamesAreSkippedUnlessThePathSpellsThemOut(boolean bucket) throws Exception {
+        Store store = store(
+                bucket, "ev/a.csv", "ev/_k=1/b.csv", "ev/_tmp/0/c.csv", "ev/.stage/d.csv", "ev/_e.csv", "ev/._a.csv");
+        for (String glob : List.of(".", "ev", "ev/", "**", "ev/**", "ev/**/*.csv", "**/?.csv")) {
+            assertThat(list(store, Format.CSV, glob)).as(glob).containsExactly("ev/_k=1/b.csv", "ev/a.csv");
+        }
+        assertThat(list(store, Format.CSV, "ev/*")).containsExactly("ev/a.csv");
+        assertThat(list(store, Format.CSV, "ev/*/*.csv")).containsExactly("ev/_k=1/b.csv");
+        assertThat(list(store, Format.CSV, "ev/_tmp")).containsExactly("ev/_tmp/0/c.csv");
+        assertThat(list(store, Format.CSV, "**/.stage/*.csv")).containsExactly("ev/.stage/d.csv");
+        assertThat(list(store, Format.CSV, "ev/_*.csv")).containsExactly("ev/_e.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFolderGivesEveryDataFileOrNamesTheOthers(boolean bucket) throws Exception {
+        Store store = store(
+                bucket, "a/1.CSV", "a/2.csv.GZ", "a/3.csv.zst", "a/README.md", "a/1.done", "ab/1.csv", "ab/2.csv.bz2");
+        assertThat(list(store, Format.CSV, "a")).containsExactly("a/1.CSV", "a/2.csv.GZ", "a/3.csv.zst");
+        assertFails(DATA, () -> list(store, Format.CSV, "ab"), "ab/2.csv.bz2", "'ab/**/*.csv'");
+        assertFails(DATA, () -> list(store, Format.PARQUET, "ab"), "ab/1.csv, ab/2.csv.bz2");
+        assertThat(list(store, Format.CSV, "ab/**/*.csv")).containsExactly("ab/1.csv");
+        assertThat(list(store, Format.CSV, "ab/2.csv.bz2")).containsExactly("ab/2.csv.bz2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "false, lake/t/_delta_log/0.json, Delta",
+        "true, lake/t/_delta_log/0.json, Delta",
+        "false, lake/t/metadata/v1.metadata.json, Iceberg",
+        "true, lake/t/metadata/v1.metadata.json, Iceberg",
+        "false, lake/t/.hoodie/hoodie.properties, Hudi",
+        "false, lake/t/snapshot/snapshot-1, Paimon",
+        "true, lake/t/_spark_metadata/0, Spark stream"
+    })
+    void aTablesFolderIsRefusedHoweverAPathReachesIt(boolean bucket, String log, String name) throws Exception {
+        Store store = store(bucket, log, "lake/t/data/d=1/a.parquet", "lake/u/b.parquet", "lake/u/metadata/c.parquet");
+        for (String glob : List.of(".", "lake/t", "lake/t/data", "lake/t/data/d=1/*.parquet", "*/*/*/*/a.parquet")) {
+            assertFails(DATA, () -> list(store, Format.PARQUET, glob), name, "lake/t/");
+        }
+        assertThat(list(store, Format.PARQUET, "lake/*/*.parquet")).containsExactly("lake/u/b.parquet");
+        assertThat(list(store, Format.PARQUET, "lake/t/data/d=1/a.parquet")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"*/_lines/*.parquet", "*/*/*.parquet", "."})
+    void nothingThatIsPublishedIsHidden(String text) {
+        Glob glob = Glob.allOf(new SourceSpec(Format.PARQUET, List.of(text), new TreeMap<>(), true))
+                .getFirst();
+        assertThat(glob.matches("_night/_lines/0.parquet")).isTrue();
+        assertThat(glob.mayMatchIn("_night/_lines")).isTrue();
+        assertThat(glob.matches("_night/_run.json")).isFalse();
+    }
+}
