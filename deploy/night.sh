@@ -111,12 +111,12 @@ start() {
   fi
   if is coordinator; then
     launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
-      --warehouse "$warehouse"
+      --warehouse "$warehouse" --input-root "$input"
   fi
   if is worker; then
     for ((number = 0; number < ${NIGHT_WORKERS:-1}; number++)); do
       launch "worker-$number" "$reckon" worker --coordinators "$cluster" --listen "$host:$((worker_port + number))" \
-        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}"
+        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}" --input-root "$input"
     done
   fi
 }
@@ -131,7 +131,7 @@ stop() {
   done
 }
 
-# Secrets reach curl on its input, where other users cannot see them. Every certificate has the name "reckon".
+# Secrets reach curl on its input, where other users cannot see them. A coordinator's certificate has the name "reckon".
 api() {
   local scheme=https
   [[ $1 == 127.* || $1 == localhost ]] && scheme=http

@@ -27,22 +27,24 @@ import reckon.plan.ReckonException;
 final class ClusterOptions {
     static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    /** Where the manual and the systemd units keep them. It tells even a job that is started without the variables. */
+    private static final Path SETTINGS_OF_A_REAL_CLUSTER = Path.of("/etc/reckon");
+
     @Option(
             names = "--cluster",
             paramLabel = "C",
             description =
-                    "A local cluster's folder, or coordinators as HOST:PORT,HOST:PORT. Without it, a local cluster in your data folder is started and stopped.")
+                    "A local cluster's folder, or coordinators as HOST:PORT,HOST:PORT. Default: RECKON_CLUSTER. Without either, a local cluster in your data folder is started and stopped.")
     @Nullable
-    String cluster;
+    String cluster = variable("RECKON_CLUSTER");
 
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            defaultValue = "${env:RECKON_CREDENTIALS}",
             description =
                     "With addresses: the folder with the cluster's token and ca.pem. Default: RECKON_CREDENTIALS.")
     @Nullable
-    Path credentials;
+    String credentials = variable("RECKON_CREDENTIALS");
 
     <T> T with(Duration patience, Function<Client, T> work) throws IOException {
         Optional<LocalCluster> local = local();
@@ -56,10 +58,31 @@ final class ClusterOptions {
 
     Optional<LocalCluster> local() throws IOException {
         if (cluster == null) {
-            return Optional.of(LocalCluster.ofUser());
+            return Optional.of(ownUnlessSetUpForAnother());
         }
         boolean addresses = cluster.matches("[^/]*:[0-9]+") && !Files.isDirectory(Path.of(cluster));
         return addresses ? Optional.empty() : Optional.of(new LocalCluster(Path.of(cluster)));
+    }
+
+    /** The user's own cluster has other keys and series, so it would bill a night of the real one again. */
+    private LocalCluster ownUnlessSetUpForAnother() throws IOException {
+        LocalCluster own = LocalCluster.ofUser();
+        if (credentials != null || Files.exists(SETTINGS_OF_A_REAL_CLUSTER)) {
+            String sign = credentials != null
+                    ? "the credentials " + credentials + " are given"
+                    : SETTINGS_OF_A_REAL_CLUSTER + " exists";
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "no cluster is named, but " + sign
+                            + ", as for a real one. Give --cluster or set RECKON_CLUSTER. For your private cluster, name "
+                            + own.folder() + " after `reckon cluster start --dir` with it.");
+        }
+        return own;
+    }
+
+    private static @Nullable String variable(String name) {
+        String value = System.getenv(name);
+        return value == null || value.isEmpty() ? null : value;
     }
 
     private Client remote(String addresses, Duration patience) {
@@ -70,7 +93,7 @@ final class ClusterOptions {
         }
         return new Client(
                 Arrays.stream(addresses.split(",")).map(Address::parse).toList(),
-                new Credentials(credentials),
+                new Credentials(Path.of(credentials)),
                 patience);
     }
 

@@ -43,7 +43,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             SortedMap<String, Address> addresses = new TreeMap<>();
             members.forEach((member, address) -> addresses.put(member, Address.parse(address)));
             return new CoordinatorConfig(
-                    NodeOptions.required(id, "--id"), node.folder(), addresses, node.credentials());
+                    NodeOptions.required(id, "--id"), node.folder(), addresses, node.credentials(), node.inputRoots());
         }
     }
 

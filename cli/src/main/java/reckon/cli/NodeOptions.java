@@ -1,8 +1,11 @@
 package reckon.cli;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import reckon.input.InputRoots;
 import reckon.net.Credentials;
 import reckon.plan.ReckonException;
 
@@ -16,9 +19,26 @@ final class NodeOptions {
             names = "--credentials",
             paramLabel = "DIR",
             defaultValue = "${env:RECKON_CREDENTIALS}",
-            description = "The folder that `reckon credentials` made. Default: RECKON_CREDENTIALS.")
+            description = "The folder that `reckon credentials issue` made for its role. Default: RECKON_CREDENTIALS.")
     @Nullable
     Path credentials;
+
+    @Option(
+            names = "--input-root",
+            paramLabel = "PATH",
+            description =
+                    "A folder or s3:// prefix under which runs may read. Repeatable. Without one, they read no input here.")
+    List<String> roots = new ArrayList<>();
+
+    InputRoots inputRoots() {
+        if (roots.contains("")) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "an --input-root is empty");
+        }
+        return InputRoots.of(
+                roots.stream().map(PipelineFile::absolute).toList(),
+                folder(),
+                credentials().folder());
+    }
 
     Path folder() {
         return required(folder, "--dir").toAbsolutePath().normalize();

@@ -15,6 +15,7 @@ import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.Ports;
 import reckon.coordinator.Rehearsal;
+import reckon.input.InputRoots;
 import reckon.local.Installation;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
@@ -40,7 +41,11 @@ final class RehearseCommand implements Callable<Integer> {
                     .coordinators()
                     .getFirst());
             CoordinatorConfig config = new CoordinatorConfig(
-                    "alone", folder.resolve("coordinator"), new TreeMap<>(Map.of("alone", address)), credentials);
+                    "alone",
+                    folder.resolve("coordinator"),
+                    new TreeMap<>(Map.of("alone", address)),
+                    credentials,
+                    InputRoots.anywhere());
             CoordinatorNode.initialize(config);
             try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
                     var _ = worker("one", folder, address, credentials);
@@ -70,8 +75,10 @@ final class RehearseCommand implements Callable<Integer> {
                 folder.resolve(id),
                 1,
                 600 << 20,
-                Long.MAX_VALUE);
-        return new WorkerNode(settings, credentials, List.of(SiteMessage.class), new SiteService()::handle);
+                Long.MAX_VALUE,
+                InputRoots.anywhere());
+        return new WorkerNode(
+                settings, credentials, List.of(SiteMessage.class), new SiteService(settings.inputRoots())::handle);
     }
 
     private static int playClient(Path folder, List<String> cluster) throws IOException, InterruptedException {

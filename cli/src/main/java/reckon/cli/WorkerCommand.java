@@ -86,9 +86,13 @@ final class WorkerCommand implements Callable<Integer> {
                         slots,
                         Sizes.slotsWithin(memoryBytes, Runtime.getRuntime().availableProcessors())),
                 memoryBytes,
-                scratchLimit == null ? Long.MAX_VALUE : Sizes.bytes(scratchLimit));
-        try (WorkerNode worker =
-                new WorkerNode(settings, node.credentials(), List.of(SiteMessage.class), new SiteService()::handle)) {
+                scratchLimit == null ? Long.MAX_VALUE : Sizes.bytes(scratchLimit),
+                node.inputRoots());
+        try (WorkerNode worker = new WorkerNode(
+                settings,
+                node.credentials(),
+                List.of(SiteMessage.class),
+                new SiteService(settings.inputRoots())::handle)) {
             throw new IllegalStateException("the worker stopped", worker.awaitFailure());
         }
     }

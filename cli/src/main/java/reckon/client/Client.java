@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,10 @@ public final class Client {
 
     /** Empty when there is no such thing. */
     public Optional<JsonNode> tryPost(String path, Object body) {
-        return call(path + WAIT, body);
+        return call(
+                path + WAIT + "&ticket="
+                        + Long.toHexString(ThreadLocalRandom.current().nextLong()),
+                body);
     }
 
     public static boolean hasEnded(JsonNode run) {

@@ -41,7 +41,7 @@ public final class Endpoint {
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {
             secure.setSSLSocketFactory(tls);
-            // The cluster's own authority vouches for no one but its nodes, whatever their hosts are called.
+            // Only the cluster's coordinators are trusted, whatever their hosts are called.
             secure.setHostnameVerifier((_, _) -> true);
         }
         connection.setInstanceFollowRedirects(false);

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.client.Client;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
@@ -119,6 +120,11 @@ public final class LocalCluster {
             Certificates.create(credentials().folder(), List.of());
         }
         Optional<Layout> stored = storedLayout();
+        if (credentials().needsUpgrade()) {
+            // Nodes of the earlier release could not talk to any that start now.
+            stored.ifPresent(_ -> stop());
+            Certificates.upgrade(credentials());
+        }
         Layout layout = stored.isPresent() ? stored.get().withSize(size) : Layout.onFreePorts(size);
         if (stored.isPresent()) {
             stop(workers().stream().skip(size.workers()).toList());
@@ -153,7 +159,9 @@ public final class LocalCluster {
                         new LocalCoordinators(coordinators(), layout).asOption(),
                         "--warehouse",
                         warehouse().toString());
-        return Stream.concat(Stream.of("--credentials", credentials().folder().toString()), own)
+        Stream<String> roots = InputRoots.ALL.stream().map(root -> "--input-root=" + root);
+        return Stream.of(Stream.of("--credentials", credentials().folder().toString()), roots, own)
+                .flatMap(options -> options)
                 .toList();
     }
 

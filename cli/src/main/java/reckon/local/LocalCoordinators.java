@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 
@@ -14,7 +15,8 @@ import reckon.net.Credentials;
 record LocalCoordinators(List<NodeProcess> nodes, Layout layout) {
     void initialize(Credentials credentials) throws IOException {
         for (NodeProcess node : nodes) {
-            CoordinatorNode.initialize(new CoordinatorConfig(node.id(), node.folder(), members(), credentials));
+            CoordinatorNode.initialize(
+                    new CoordinatorConfig(node.id(), node.folder(), members(), credentials, InputRoots.anywhere()));
         }
     }
 

@@ -2,6 +2,7 @@ package reckon.raft;
 
 import java.nio.file.Path;
 import java.util.List;
+import reckon.peers.Identity;
 import reckon.plan.ReckonException;
 
 /**
@@ -10,9 +11,7 @@ import reckon.plan.ReckonException;
  * @param directory for this member's log and snapshots alone
  * @param members used until the member has a log, which then says who the members are
  */
-public record LedgerConfig(String id, Path directory, List<Member> members, Tls tls) {
-    /** PEM files. The key is in PKCS#8, and the certificate is for the name {@code reckon}. */
-    public record Tls(Path authority, Path certificate, Path key) {}
+public record LedgerConfig(String id, Path directory, List<Member> members, Identity tls) {
 
     Member self() {
         return members.stream()

@@ -11,6 +11,7 @@ import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import reckon.peers.Hosts;
 
 /** Where the ledger departs from the library's defaults, and why. */
 final class RatisSettings {
@@ -32,7 +33,7 @@ final class RatisSettings {
 
     private static void network(RaftProperties properties, Member self) {
         RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
-        GrpcConfigKeys.Server.setHost(properties, self.host());
+        GrpcConfigKeys.Server.setHost(properties, Hosts.listeningAs(self.host()));
         GrpcConfigKeys.Server.setPort(properties, self.port());
     }
 

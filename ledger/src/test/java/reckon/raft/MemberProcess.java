@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
+import reckon.peers.Identity;
 
 /**
  * A member in a process of its own, which can be paused and killed. It starts a series for each line of its input, and
@@ -19,7 +20,7 @@ final class MemberProcess {
                 .mapToObj(i -> new Member("c" + (i - 4), "127.0.0.1", Integer.parseInt(arguments[i])))
                 .toList();
         Path certificate = Path.of(arguments[2]);
-        LedgerConfig.Tls tls = new LedgerConfig.Tls(certificate, certificate, Path.of(arguments[3]));
+        Identity tls = new Identity(certificate, certificate, Path.of(arguments[3]));
         LedgerListener printer = new LedgerListener() {
             @Override
             public void leadershipGained(long term) {

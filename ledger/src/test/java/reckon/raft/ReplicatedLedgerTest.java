@@ -23,6 +23,8 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Replica;
 import reckon.ledger.Reply;
+import reckon.peers.Identity;
+import reckon.peers.Role;
 import reckon.plan.TaskReport.OutputFile;
 
 class ReplicatedLedgerTest {
@@ -130,9 +132,9 @@ class ReplicatedLedgerTest {
             LedgerConfig own = cluster.config(cluster.followerIds().getFirst());
             cluster.stop(own.id());
             cluster.wipe(own.id());
-            LedgerConfig.Tls other = TestCluster.certificates(root.resolve("other"));
+            Identity other = TestCluster.certificates(root.resolve("other"), Role.COORDINATOR);
             // It trusts the cluster, so only the cluster's check of its clients stands in its way.
-            LedgerConfig.Tls mixed = new LedgerConfig.Tls(own.tls().authority(), other.certificate(), other.key());
+            Identity mixed = new Identity(own.tls().authorities(), other.certificate(), other.key());
             cluster.start(new LedgerConfig(own.id(), own.directory(), own.members(), mixed));
 
             ReplicatedLedger stranger = cluster.running.get(own.id());

@@ -33,6 +33,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
+import reckon.peers.Identity;
+import reckon.peers.Role;
 
 /** Members on loopback, in this process, with their logs on disk. */
 final class TestCluster implements AutoCloseable {
@@ -48,11 +50,11 @@ final class TestCluster implements AutoCloseable {
     final Map<String, Long> terms = new ConcurrentHashMap<>();
 
     private final Path root;
-    private final LedgerConfig.Tls tls;
+    private final Identity tls;
 
     TestCluster(Path root, int size) throws Exception {
         this.root = root;
-        this.tls = certificates(root.resolve("tls"));
+        this.tls = certificates(root.resolve("tls"), Role.COORDINATOR);
         for (int i = 0; i < size; i++) {
             members.add(newMember("c" + i));
         }
@@ -72,11 +74,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** A certificate that is its own authority. */
-    static LedgerConfig.Tls certificates(Path folder) throws Exception {
+    static Identity certificates(Path folder, Role role) throws Exception {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(256);
         KeyPair keys = generator.generateKeyPair();
-        X500Name name = new X500Name("CN=reckon");
+        X500Name name = new X500Name("CN=reckon,OU=" + role);
         Date from = Date.from(Instant.now().minus(Duration.ofDays(1)));
         Date to = Date.from(Instant.now().plus(Duration.ofDays(1)));
         byte[] certificate = new JcaX509v3CertificateBuilder(name, BigInteger.ONE, from, to, name, keys.getPublic())
@@ -84,7 +86,7 @@ final class TestCluster implements AutoCloseable {
                 .getEncoded();
         Files.createDirectories(folder);
         Path pem = pem(folder.resolve("node.pem"), "CERTIFICATE", certificate);
-        return new LedgerConfig.Tls(
+        return new Identity(
                 pem,
                 pem,
                 pem(folder.resolve("node.key"), "PRIVATE KEY", keys.getPrivate().getEncoded()));

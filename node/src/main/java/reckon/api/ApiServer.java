@@ -56,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
             server = HttpServer.create();
         }
         try {
-            server.bind(address.resolve(), 0);
+            server.bind(address.forListening(), 0);
         } catch (IOException e) {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }

@@ -1,40 +1,32 @@
 package reckon.api;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.peers.Hosts;
+import reckon.peers.Identity;
+import reckon.peers.Pem;
+import reckon.peers.Role;
+import reckon.peers.RoleTrust;
 import reckon.plan.ReckonException;
 
-/** TLS for the API, which is plain HTTP on loopback only. */
+/** TLS for the API, which is plain HTTP only at an address that is written as loopback. */
 public final class Https {
     private Https() {}
 
     public static boolean isNeeded(Address coordinator) {
-        return !coordinator.isLoopback();
+        return !Hosts.isLoopback(coordinator.host());
     }
 
-    /** Trusts the cluster's authority and no other. */
+    /** Trusts the cluster's coordinators and nobody else, so a worker is never given the token. */
     public static SSLContext client(Credentials credentials) {
         try {
-            KeyStore store = emptyStore();
-            store.setCertificateEntry("authority", certificates(credentials.authority())[0]);
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, new TrustManager[] {new RoleTrust(credentials.authorities(), Role.COORDINATOR)}, null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw unusable(credentials, e);
@@ -43,33 +35,14 @@ public final class Https {
 
     static SSLContext server(Credentials credentials) {
         try {
-            Certificate[] chain = certificates(credentials.certificate());
-            byte[] key = Base64.getMimeDecoder()
-                    .decode(Files.readString(credentials.key()).replaceAll("-----[A-Z ]+-----", ""));
-            KeyFactory factory = KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm());
-            KeyStore store = emptyStore();
-            store.setKeyEntry("node", factory.generatePrivate(new PKCS8EncodedKeySpec(key)), new char[0], chain);
+            Identity identity = credentials.identity(Role.COORDINATOR);
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-            keys.init(store, new char[0]);
+            keys.init(Pem.keyStore(identity.certificate(), identity.key(), "node", ""), new char[0]);
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(keys.getKeyManagers(), null, null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw unusable(credentials, e);
-        }
-    }
-
-    private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
-        KeyStore store = KeyStore.getInstance("JKS");
-        store.load(null, null);
-        return store;
-    }
-
-    private static Certificate[] certificates(Path file) throws GeneralSecurityException, IOException {
-        try (InputStream pem = Files.newInputStream(file)) {
-            return CertificateFactory.getInstance("X.509")
-                    .generateCertificates(pem)
-                    .toArray(Certificate[]::new);
         }
     }
 

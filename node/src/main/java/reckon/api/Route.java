@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
  * One path of the API. A handler runs on a thread of its own and may block. It returns a {@link Page}, a record to send
  * as JSON, or nothing for 404.
  *
- * @param joins whether an equal request shares the work and the answer, as in {@link PendingPosts}
+ * @param joins whether the work may outlast the request, as in {@link PendingPosts}
  */
 public record Route(String method, Pattern path, boolean joins, Function<Request, Optional<?>> handler) {
     /** A response that is already encoded. */
@@ -27,7 +27,7 @@ public record Route(String method, Pattern path, boolean joins, Function<Request
         return new Route("POST", pattern(path), true, handler);
     }
 
-    /** For a request that must take effect after it was sent, so that an earlier one's answer will not do. */
+    /** For a quick request that must be served even when the pending ones are at their limit. */
     public static Route postAnew(String path, Function<Request, Optional<?>> handler) {
         return new Route("POST", pattern(path), false, handler);
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
+import reckon.input.InputRoots;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
 import reckon.plan.ReckonException;
@@ -29,12 +30,13 @@ final class ClusterPlanning {
     private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(10);
     private static final int PLANS_AT_ONCE = 4;
 
-    private final LocalSite shared = new LocalSite();
+    private final LocalSite shared;
     private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
     private final RemoteSites sites;
     private final String warehouse;
 
-    ClusterPlanning(RemoteSites sites, String warehouse) {
+    ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse) {
+        this.shared = new LocalSite(roots.withoutStagingOf(warehouse));
         this.sites = sites;
         this.warehouse = warehouse;
     }

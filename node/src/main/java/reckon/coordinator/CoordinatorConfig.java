@@ -3,8 +3,10 @@ package reckon.coordinator;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.SortedMap;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.peers.Role;
 import reckon.plan.ReckonException;
 import reckon.protocol.Topology;
 import reckon.raft.LedgerConfig;
@@ -15,7 +17,8 @@ import reckon.raft.Member;
  *
  * @param members every coordinator's address by its id, this one's included
  */
-public record CoordinatorConfig(String id, Path folder, SortedMap<String, Address> members, Credentials credentials) {
+public record CoordinatorConfig(
+        String id, Path folder, SortedMap<String, Address> members, Credentials credentials, InputRoots inputRoots) {
     public CoordinatorConfig {
         if (!members.containsKey(id)) {
             throw new ReckonException(
@@ -36,7 +39,7 @@ public record CoordinatorConfig(String id, Path folder, SortedMap<String, Addres
                 members.entrySet().stream()
                         .map(member -> member(member.getKey(), member.getValue()))
                         .toList(),
-                new LedgerConfig.Tls(credentials.authority(), credentials.certificate(), credentials.key()));
+                credentials.identity(Role.COORDINATOR));
     }
 
     static Member member(String id, Address coordinator) {

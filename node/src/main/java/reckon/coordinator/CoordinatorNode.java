@@ -20,6 +20,7 @@ import reckon.ledger.Command;
 import reckon.ledger.Reply;
 import reckon.net.Receiver;
 import reckon.net.Transport;
+import reckon.peers.Role;
 import reckon.protocol.Message;
 import reckon.raft.LedgerListener;
 import reckon.raft.ReplicatedLedger;
@@ -51,13 +52,13 @@ public final class CoordinatorNode implements AutoCloseable {
     public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
         Transport transport = new Transport(
                 Ports.forWorkers(config.address()),
-                config.credentials(),
+                config.credentials().identity(Role.COORDINATOR),
                 List.of(Message.class, SiteMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
         FileUtils.deleteQuietly(scratch.toFile());
-        sites = new RemoteSites(transport);
-        ClusterPlanning planning = new ClusterPlanning(sites, warehouse);
+        sites = new RemoteSites(transport, warehouse);
+        ClusterPlanning planning = new ClusterPlanning(sites, config.inputRoots(), warehouse);
         Majority majority = new Majority(config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()));
         services = new Services(
                 majority,
@@ -138,6 +139,11 @@ public final class CoordinatorNode implements AutoCloseable {
                     && firstWorkers.size() == LARGE_CLUSTER_WORKERS) {
                 var _ = startRehearsal(started.join().scratch().resolve("large-rehearsal"), Rehearsal::planLarge);
             }
+        }
+
+        @Override
+        public boolean takes(Role sender, Object message) {
+            return sender == Role.COORDINATOR || !(message instanceof Message.Stranded);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package reckon.net;
 
 import java.net.InetSocketAddress;
+import reckon.peers.Hosts;
 import reckon.plan.ReckonException;
 
 /** A host and a port. */
@@ -16,16 +17,13 @@ public record Address(String host, int port) {
         return new Address(text.substring(0, colon), Integer.parseInt(port));
     }
 
-    public InetSocketAddress resolve() {
-        InetSocketAddress resolved = new InetSocketAddress(host, port);
+    /** What a node that others reach here has to bind. */
+    public InetSocketAddress forListening() {
+        InetSocketAddress resolved = new InetSocketAddress(Hosts.listeningAs(host), port);
         if (resolved.isUnresolved()) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the host '" + host + "' is unknown");
         }
         return resolved;
-    }
-
-    public boolean isLoopback() {
-        return resolve().getAddress().isLoopbackAddress();
     }
 
     public Address plus(int ports) {

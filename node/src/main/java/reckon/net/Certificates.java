@@ -1,118 +1,157 @@
 package reckon.net;
 
+import static reckon.net.Credentials.AUTHORITIES;
+import static reckon.net.Credentials.AUTHORITY_KEY;
+import static reckon.net.Credentials.SHARED_CERTIFICATE;
+import static reckon.net.Credentials.SHARED_KEY;
+import static reckon.net.Credentials.TOKEN;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import reckon.peers.Pem;
+import reckon.peers.Role;
+import reckon.plan.ReckonException;
 
 /**
- * Makes a cluster's secrets with the JDK's keytool. The authority's key is thrown away, so it vouches for this one
- * certificate alone.
+ * Makes, hands out and rotates a cluster's secrets. {@code hosts} are the names under which curl and browsers reach the
+ * coordinators; they are added to those of the folder's present certificate.
  */
 public final class Certificates {
-    /** The store exists only for a moment, in a private folder. */
-    private static final String STORE_PASSWORD = "temporary";
-
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    private interface Writing {
+        void into(Path folder) throws IOException, GeneralSecurityException;
+    }
 
     private Certificates() {}
 
-    /**
-     * Creates the folder, whole or not at all, for its owner's eyes only.
-     *
-     * @param hosts the names under which curl and browsers will reach the coordinators
-     */
+    /** A new cluster's folder, which has the authority's key and serves every role. */
     public static Credentials create(Path folder, List<String> hosts) throws IOException {
+        return createFolder(folder, draft -> {
+            byte[] token = new byte[24];
+            RANDOM.nextBytes(token);
+            write(draft.resolve(TOKEN), HexFormat.of().formatHex(token) + "\n");
+            foundAuthority(draft, "");
+            certifyBoth(draft, hosts);
+        });
+    }
+
+    /** A new folder with no more than a node of the role needs, and a key of its own. */
+    public static Credentials issue(Credentials cluster, Role role, List<String> hosts, Path folder)
+            throws IOException {
+        return createFolder(folder, draft -> {
+            certify(cluster, role, hosts, draft);
+            write(draft.resolve(AUTHORITIES), Files.readString(cluster.authorities()));
+            if (role == Role.COORDINATOR) {
+                write(draft.resolve(TOKEN), cluster.token() + "\n");
+            }
+        });
+    }
+
+    /** From now on a new authority signs. The earlier ones stay trusted, and no certificate changes. */
+    public static void rotate(Credentials cluster) throws IOException {
+        var _ = cluster.existing(AUTHORITY_KEY);
+        change(cluster.folder(), folder -> foundAuthority(folder, Files.readString(cluster.authorities())));
+    }
+
+    /** Trusts only the authority that signs, and renews the folder's own certificates with it. */
+    public static void dropOldAuthorities(Credentials cluster) throws IOException {
+        Path authority = cluster.existing(AUTHORITY_KEY);
+        change(cluster.folder(), folder -> {
+            certifyBoth(folder, List.of());
+            write(
+                    folder.resolve(AUTHORITIES),
+                    Pem.of(Pem.certificates(authority).getFirst()));
+        });
+    }
+
+    /**
+     * Replaces the key that all nodes shared and its authority, and keeps the token. That key goes last, so an upgrade
+     * that was cut short can be repeated.
+     */
+    public static void upgrade(Credentials cluster) throws IOException {
+        if (!cluster.needsUpgrade()) {
+            throw new ReckonException(USAGE, cluster.folder() + " has no " + SHARED_KEY + ", so it needs no upgrade");
+        }
+        change(cluster.folder(), folder -> {
+            foundAuthority(folder, "");
+            certifyBoth(folder, hostsOf(folder.resolve(SHARED_CERTIFICATE)));
+            Files.deleteIfExists(folder.resolve(SHARED_CERTIFICATE));
+            Files.delete(folder.resolve(SHARED_KEY));
+        });
+    }
+
+    private static void foundAuthority(Path folder, String earlier) throws IOException, GeneralSecurityException {
+        Authority authority = new Authority(folder.resolve(AUTHORITY_KEY));
+        Authority.Issued founded = authority.found();
+        write(folder.resolve(AUTHORITIES), founded.certificate() + earlier);
+        write(authority.file(), founded.key() + founded.certificate());
+    }
+
+    private static void certifyBoth(Path folder, List<String> hosts) throws IOException, GeneralSecurityException {
+        for (Role role : Role.values()) {
+            certify(new Credentials(folder), role, hosts, folder);
+        }
+    }
+
+    private static void certify(Credentials cluster, Role role, List<String> hosts, Path folder)
+            throws IOException, GeneralSecurityException {
+        List<String> names = hostsOf(cluster.folder().resolve(role + ".pem"));
+        names.addAll(hosts);
+        Authority.Issued issued = new Authority(cluster.existing(AUTHORITY_KEY)).issue(role, names);
+        write(folder.resolve(role + ".key"), issued.key());
+        write(folder.resolve(role + ".pem"), issued.certificate());
+    }
+
+    private static List<String> hostsOf(Path certificate) throws IOException, GeneralSecurityException {
+        List<String> hosts = new ArrayList<>();
+        Collection<List<?>> names = Files.exists(certificate)
+                ? Pem.certificates(certificate).getFirst().getSubjectAlternativeNames()
+                : null;
+        if (names != null) {
+            names.forEach(name -> hosts.add(name.get(1).toString()));
+        }
+        return hosts;
+    }
+
+    /** Whole or not at all, and for its owner's eyes only. */
+    private static Credentials createFolder(Path folder, Writing writing) throws IOException {
+        if (Files.exists(folder)) {
+            throw new ReckonException(USAGE, folder + " exists already");
+        }
         Path draft = Files.createTempDirectory(
                 Files.createDirectories(folder.toAbsolutePath().getParent()), ".credentials");
         try {
-            Path file = draft.resolve("keys.p12");
-            generateKey(
-                    file,
-                    "-alias",
-                    "authority",
-                    "-dname",
-                    "CN=reckon authority",
-                    "-ext",
-                    "bc:c",
-                    "-ext",
-                    "ku:c=keyCertSign");
-            generateKey(
-                    file,
-                    "-alias",
-                    "node",
-                    "-dname",
-                    "CN=reckon",
-                    "-signer",
-                    "authority",
-                    "-ext",
-                    "san=" + names(hosts));
-            KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
-            Files.delete(file);
-            writePem(
-                    draft.resolve("ca.pem"),
-                    "CERTIFICATE",
-                    store.getCertificate("authority").getEncoded());
-            writePem(
-                    draft.resolve("node.pem"),
-                    "CERTIFICATE",
-                    store.getCertificate("node").getEncoded());
-            writePem(
-                    draft.resolve("node.key"),
-                    "PRIVATE KEY",
-                    store.getKey("node", STORE_PASSWORD.toCharArray()).getEncoded());
-            byte[] token = new byte[24];
-            RANDOM.nextBytes(token);
-            write(draft.resolve("token"), HexFormat.of().formatHex(token) + "\n");
+            change(draft, writing);
             Files.move(draft, folder, StandardCopyOption.ATOMIC_MOVE);
             return new Credentials(folder);
-        } catch (GeneralSecurityException e) {
-            throw new IOException("cannot make certificates", e);
         } finally {
             FileUtils.deleteQuietly(draft.toFile());
         }
     }
 
-    private static void generateKey(Path store, String... options) throws IOException {
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
-        command.addAll(List.of(
-                "-J-XX:TieredStopAtLevel=1 -genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 3650"
-                        .split(" ")));
-        command.addAll(List.of("-keystore", store.toString(), "-storepass", STORE_PASSWORD));
-        command.addAll(List.of(options));
-        Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
-        String said = new String(keytool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        if (keytool.onExit().join().exitValue() != 0) {
-            throw new IOException("cannot make certificates: " + said.strip());
+    private static void change(Path folder, Writing writing) throws IOException {
+        try {
+            writing.into(folder);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot make certificates: " + e.getMessage(), e);
         }
     }
 
-    private static String names(List<String> hosts) {
-        return Stream.concat(Stream.of("reckon", "localhost", "127.0.0.1"), hosts.stream())
-                .distinct()
-                .map(host -> (host.matches("[0-9.]+|.*:.*") ? "ip:" : "dns:") + host)
-                .collect(Collectors.joining(","));
-    }
-
-    private static void writePem(Path file, String type, byte[] content) throws IOException {
-        String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
-        write(file, "-----BEGIN " + type + "-----\n" + lines + "\n-----END " + type + "-----\n");
-    }
-
     private static void write(Path file, String text) throws IOException {
-        Files.writeString(file, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".new");
+        Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -1,44 +1,72 @@
 package reckon.net;
 
+import static reckon.plan.ReckonException.Kind.USAGE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import reckon.peers.Identity;
+import reckon.peers.Pem;
+import reckon.peers.Role;
+import reckon.peers.RoleTrust;
 import reckon.plan.ReckonException;
 
 /**
- * The folder with a cluster's secrets. Nodes need all four files; a client needs the token and the authority.
- *
- * @see Certificates#create
+ * A folder with some or all of a cluster's secrets. Everybody needs the authorities, a node the certificate and key of
+ * its role, and coordinators and clients the token. Only {@link Certificates} needs the authority's key.
  */
 public record Credentials(Path folder) {
-    public Path authority() {
-        return existing("ca.pem");
-    }
+    static final String AUTHORITIES = "ca.pem";
+    static final String AUTHORITY_KEY = "ca.key";
+    static final String TOKEN = "token";
+    static final String SHARED_CERTIFICATE = "node.pem";
+    static final String SHARED_KEY = "node.key";
 
-    public Path certificate() {
-        return existing("node.pem");
-    }
-
-    public Path key() {
-        return existing("node.key");
+    public Path authorities() {
+        return existing(AUTHORITIES);
     }
 
     public String token() {
         try {
-            return Files.readString(existing("token")).strip();
+            return Files.readString(existing(TOKEN)).strip();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private Path existing(String name) {
+    /** Refuses a certificate that the other nodes would, since they could not say why. */
+    public Identity identity(Role role) {
+        Identity identity = new Identity(authorities(), existing(role + ".pem"), existing(role + ".key"));
+        try {
+            X509Certificate[] chain = Pem.certificates(identity.certificate()).toArray(X509Certificate[]::new);
+            new RoleTrust(identity.authorities(), role).checkClientTrusted(chain, "UNKNOWN");
+        } catch (GeneralSecurityException | IOException e) {
+            throw new ReckonException(
+                    USAGE,
+                    "%s is no valid %s's certificate of an authority in %s (%s). `reckon credentials issue` makes one."
+                            .formatted(identity.certificate(), role, AUTHORITIES, e.getMessage()),
+                    e);
+        }
+        return identity;
+    }
+
+    /** Whether it is still a folder of Reckon 0.2.0 or earlier, where all nodes had one key. */
+    public boolean needsUpgrade() {
+        return Files.exists(folder.resolve(SHARED_KEY));
+    }
+
+    Path existing(String name) {
         Path file = folder.resolve(name);
         if (!Files.isReadable(file)) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "cannot read " + file
-                            + ": `reckon credentials --dir DIR` makes a cluster's certificates and token");
+            String wayOn = needsUpgrade()
+                    ? "nodes no longer share node.key. Stop them, run `reckon credentials upgrade --dir DIR` once, and"
+                            + " hand out new folders with `reckon credentials issue`"
+                    : "`reckon credentials --dir DIR` makes a cluster's secrets, and `reckon credentials issue` a"
+                            + " folder for one role from that DIR";
+            throw new ReckonException(USAGE, "cannot read " + file + ": " + wayOn);
         }
         return file;
     }

@@ -4,12 +4,17 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.peers.Role;
 
 /** Delivers the messages that arrive on one connection. */
 final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
@@ -34,6 +39,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final Shared shared;
     private @Nullable Hello hello;
+    private @Nullable Role sender;
     /** The undelivered messages for which reading was stopped. */
     private int unfinishedPauses;
 
@@ -52,7 +58,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws SSLPeerUnverifiedException {
         int bytes = buffer.readableBytes();
         if (bytes == 0) {
             return;
@@ -61,11 +67,27 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         Hello peer = hello;
         if (peer == null) {
             meet((Hello) frame.message(), context.channel());
+        } else if (!shared.receiver().takes(senderOf(context), frame.message())) {
+            LOG.warn(
+                    "Refused a {} from {}, which has a {}'s certificate",
+                    frame.message().getClass().getSimpleName(),
+                    context.channel().remoteAddress(),
+                    sender);
+            var _ = context.close();
         } else if (peer.lane() == Lane.CONTROL) {
             deliver(peer, frame);
         } else {
             deliverBulk(peer, frame, bytes, context.channel());
         }
+    }
+
+    private Role senderOf(ChannelHandlerContext context) throws SSLPeerUnverifiedException {
+        if (sender == null) {
+            SSLSession session =
+                    context.pipeline().get(SslHandler.class).engine().getSession();
+            sender = Role.of((X509Certificate) session.getPeerCertificates()[0]).orElseThrow();
+        }
+        return sender;
     }
 
     private void meet(Hello peer, Channel channel) {

@@ -1,9 +1,13 @@
 package reckon.net;
 
 import java.util.List;
+import reckon.peers.Role;
 
 /** What a node does with its messages. {@link Lane} says which thread calls. */
 public interface Receiver {
+    /** Whether a node with a certificate of this role may send this. If not, its connection is closed. */
+    boolean takes(Role sender, Object message);
+
     /** @param from the address on which the sender listens */
     void onMessage(String from, Object message, List<byte[]> payloads);
 

@@ -33,6 +33,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import reckon.peers.Identity;
+import reckon.peers.Role;
+import reckon.peers.RoleTrust;
 
 /**
  * Sends messages to other nodes and receives theirs. Messages on one lane to one address arrive in order and at most
@@ -65,14 +68,13 @@ public final class Transport implements AutoCloseable {
      * @param listen the address under which others reach this node; port 0 takes a free one
      * @param families the sealed interfaces of all messages, in the same order on every node
      */
-    public Transport(Address listen, Credentials credentials, List<Class<?>> families, Receiver receiver)
-            throws IOException {
-        this(listen, credentials, families, receiver, NioSocketChannel::new);
+    public Transport(Address listen, Identity identity, List<Class<?>> families, Receiver receiver) throws IOException {
+        this(listen, identity, families, receiver, NioSocketChannel::new);
     }
 
     Transport(
             Address listen,
-            Credentials credentials,
+            Identity identity,
             List<Class<?>> families,
             Receiver receiver,
             ChannelFactory<Channel> sockets)
@@ -83,16 +85,15 @@ public final class Transport implements AutoCloseable {
         this.frames = new Frames(all);
         this.receiver = receiver;
         inbound = new Inbound.Shared(frames, receiver, bulkThread, new AtomicLong(), new ConcurrentHashMap<>());
-        // Whoever holds the cluster's key is a member, whatever its host is called.
+        RoleTrust trust = new RoleTrust(identity.authorities(), Role.values());
         clientTls = SslContextBuilder.forClient()
-                .keyManager(
-                        credentials.certificate().toFile(), credentials.key().toFile())
-                .trustManager(credentials.authority().toFile())
+                .keyManager(identity.certificate().toFile(), identity.key().toFile())
+                .trustManager(trust)
                 .endpointIdentificationAlgorithm(null)
                 .build();
         SslContext serverTls = SslContextBuilder.forServer(
-                        credentials.certificate().toFile(), credentials.key().toFile())
-                .trustManager(credentials.authority().toFile())
+                        identity.certificate().toFile(), identity.key().toFile())
+                .trustManager(trust)
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
         threads = new MultiThreadIoEventLoopGroup(
@@ -173,7 +174,7 @@ public final class Transport implements AutoCloseable {
                 .option(ChannelOption.AUTO_READ, false)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(pipeline(tls, Receipts.Giver::new, () -> Inbound.accepted(inbound)))
-                .bind(listen.resolve())
+                .bind(listen.forListening())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();

@@ -27,11 +27,13 @@ public final class RemoteSites {
     private record Call(String address, CompletableFuture<Optional<SiteMessage>> answer) {}
 
     private final Transport transport;
+    private final String warehouse;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     /** Random, so that a late answer to this coordinator's previous process matches no call. */
     private final AtomicLong nextId = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
-    public RemoteSites(Transport transport) {
+    public RemoteSites(Transport transport, String warehouse) {
+        this.warehouse = warehouse;
         this.transport = transport;
     }
 
@@ -42,13 +44,13 @@ public final class RemoteSites {
                 return call(
                                 address,
                                 TIMEOUT.multipliedBy(requests.size()),
-                                id -> new SiteMessage.AskSurvey(id, requests))
+                                id -> new SiteMessage.AskSurvey(id, warehouse, requests))
                         .thenApply(answer -> answer.map(surveyed -> ((SiteMessage.Surveyed) surveyed).surveys()));
             }
 
             @Override
             public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
-                return call(address, TIMEOUT, id -> new SiteMessage.AskSample(id, request))
+                return call(address, TIMEOUT, id -> new SiteMessage.AskSample(id, warehouse, request))
                         .thenApply(answer -> answer.map(sampled -> ((SiteMessage.Sampled) sampled).sample()));
             }
 

@@ -10,9 +10,10 @@ import reckon.plan.ReckonException;
 public sealed interface SiteMessage {
     long id();
 
-    record AskSurvey(long id, List<InputSite.SurveyRequest> requests) implements SiteMessage {}
+    /** @param warehouse whose staging is no input */
+    record AskSurvey(long id, String warehouse, List<InputSite.SurveyRequest> requests) implements SiteMessage {}
 
-    record AskSample(long id, InputSite.SampleRequest request) implements SiteMessage {}
+    record AskSample(long id, String warehouse, InputSite.SampleRequest request) implements SiteMessage {}
 
     record Surveyed(long id, List<InputSite.Survey> surveys) implements SiteMessage {}
 

@@ -1,8 +1,11 @@
 package reckon.site;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import reckon.input.InputRoots;
 import reckon.input.LocalSite;
 import reckon.net.Transport;
 import reckon.plan.Json;
@@ -12,11 +15,13 @@ import reckon.plan.ReckonException;
 public final class SiteService {
     private static final int THREADS = 4;
 
-    private final LocalSite site = new LocalSite();
+    private final InputRoots roots;
+    private final Map<String, LocalSite> sites = new ConcurrentHashMap<>();
     private final Executor threads = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().name("site").daemon().factory());
 
-    public SiteService() {
+    public SiteService(InputRoots roots) {
+        this.roots = roots;
         threads.execute(() -> Json.prepare(SiteMessage.class));
     }
 
@@ -28,10 +33,22 @@ public final class SiteService {
                     from,
                     ask.id(),
                     () -> new SiteMessage.Surveyed(
-                            ask.id(), ask.requests().stream().map(site::survey).toList()));
+                            ask.id(),
+                            ask.requests().stream()
+                                    .map(siteFor(ask.warehouse())::survey)
+                                    .toList()));
         } else if (message instanceof SiteMessage.AskSample ask) {
-            answer(transport, from, ask.id(), () -> new SiteMessage.Sampled(ask.id(), site.sample(ask.request())));
+            answer(
+                    transport,
+                    from,
+                    ask.id(),
+                    () -> new SiteMessage.Sampled(
+                            ask.id(), siteFor(ask.warehouse()).sample(ask.request())));
         }
+    }
+
+    private LocalSite siteFor(String warehouse) {
+        return sites.computeIfAbsent(warehouse, _ -> new LocalSite(roots.withoutStagingOf(warehouse)));
     }
 
     private void answer(Transport transport, String to, long id, Supplier<SiteMessage> work) {

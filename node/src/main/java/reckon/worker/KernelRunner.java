@@ -1,5 +1,7 @@
 package reckon.worker;
 
+import reckon.input.InputRoots;
+import reckon.plan.Stage;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Work;
@@ -8,9 +10,11 @@ import reckon.task.Kernel;
 /** Executes tasks in the kernel, which it warms up in the background until the first one arrives. */
 final class KernelRunner implements TaskRunner {
     private final Kernel kernel;
+    private final InputRoots roots;
     private final IdleWarmUp warmUp;
 
-    KernelRunner(Kernel kernel) {
+    KernelRunner(Kernel kernel, InputRoots roots) {
+        this.roots = roots;
         this.kernel = kernel;
         this.warmUp = IdleWarmUp.start(kernel);
     }
@@ -18,7 +22,22 @@ final class KernelRunner implements TaskRunner {
     @Override
     public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
         warmUp.stop();
+        checkInput(work, work.plan().stages().get(stage), task);
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
+    }
+
+    /** The coordinator's roots and links are not this machine's. */
+    private void checkInput(Work work, Stage stage, int task) {
+        stage.source().stream()
+                .mapToObj(work.plan().sources()::get)
+                .filter(source -> !source.spec().published())
+                .forEach(source -> roots.withoutStagingOf(work.settings().warehouse())
+                        .check(
+                                work.settings().input(),
+                                stage.splits().get(task).stream()
+                                        .map(split ->
+                                                source.files().get(split.file()).path())
+                                        .toList()));
     }
 
     @Override

@@ -22,6 +22,7 @@ import reckon.exchange.WorkerEffects;
 import reckon.net.Lane;
 import reckon.net.Receiver;
 import reckon.net.Transport;
+import reckon.peers.Role;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
@@ -65,7 +66,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
-        transport = new Transport(settings.listen(), messaging.credentials(), families, this);
+        transport = new Transport(settings.listen(), messaging.credentials().identity(Role.WORKER), families, this);
         var info = new WorkerInfo(
                 settings.id(),
                 settings.machine(),
@@ -114,6 +115,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 failure.complete(e);
             }
         }
+    }
+
+    /** Another worker may exchange blocks and pass a plan on. Only a coordinator gives orders or asks about files. */
+    @Override
+    public boolean takes(Role sender, Object message) {
+        return sender == Role.COORDINATOR || message instanceof PeerMessage || message instanceof Message.Relay;
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.net.Transport;
@@ -31,7 +32,8 @@ public final class WorkerNode implements AutoCloseable {
             Path dir,
             int slots,
             long memoryBytes,
-            long blockDiskBytes) {}
+            long blockDiskBytes,
+            InputRoots inputRoots) {}
 
     /** Takes the messages that are not the scheduler's, on a thread of the transport. */
     public interface Handler {
@@ -52,7 +54,8 @@ public final class WorkerNode implements AutoCloseable {
                 settings,
                 new Messaging(credentials, otherFamilies, handler),
                 memoryOf(settings).keptBlockBytes(),
-                folder -> new KernelRunner(new Kernel(folder, settings.slots(), memoryOf(settings))));
+                folder -> new KernelRunner(
+                        new Kernel(folder, settings.slots(), memoryOf(settings)), settings.inputRoots()));
     }
 
     WorkerNode(Settings settings, Messaging messaging, long keptBlockBytes, Function<Path, TaskRunner> runners)

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.api.ApiJson;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
@@ -52,7 +53,7 @@ class AdmissionTest {
             JsonNode first = api.answer("runs", run("first", ENDLESS, null));
             assertThat(first.path("state").asString("")).as("%s", first).isEqualTo("running");
             Map<String, String> second = run("second", UNBILLED, null);
-            assertThat(api.send("runs?wait=3", second).statusCode()).isEqualTo(202);
+            assertThat(api.send("runs?wait=3&ticket=2", second).statusCode()).isEqualTo(202);
 
             assertThat(api.answer("runs", run("first", ENDLESS, null)).path("run_id"))
                     .isEqualTo(first.path("run_id"));
@@ -61,13 +62,15 @@ class AdmissionTest {
                     .contains("not published in time");
 
             Map<String, String> fourth = run("fourth", UNBILLED, null);
-            assertThat(api.send("runs?wait=1", fourth).statusCode()).isEqualTo(202);
+            assertThat(api.send("runs?wait=1&ticket=4", fourth).statusCode()).isEqualTo(202);
             assertThat(api.answer("runs/fourth/cancel", Map.of()).path("error").asString(""))
                     .isEqualTo("Cancelled");
-            assertThat(api.error(fourth)).isEqualTo("Cancelled");
+            assertThat(api.answer("runs?ticket=4", fourth).path("error").asString(""))
+                    .isEqualTo("Cancelled");
             assertThat(api.answer("runs/second/cancel", Map.of()).path("state").asString(""))
                     .isEqualTo("failed");
-            assertThat(api.error(second)).isEqualTo("Cancelled");
+            assertThat(api.answer("runs?ticket=2", second).path("error").asString(""))
+                    .isEqualTo("Cancelled");
             assertThat(api.send("runs?wait=1", second).statusCode()).isEqualTo(202);
 
             api.answer("runs/first/cancel", Map.of());
@@ -105,7 +108,7 @@ class AdmissionTest {
                 .execute(() -> transport.send(
                         from, new SiteMessage.Failed(((SiteMessage) question).id(), Kind.DATA, "a.csv is damaged")));
         try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
-                var _ = worker(config, "quick", new SiteService()::handle);
+                var _ = worker(config, "quick", new SiteService(InputRoots.anywhere())::handle);
                 var _ = worker(config, "slow", slow);
                 HttpClient http = HttpClient.newHttpClient()) {
             Api api = new Api(http, config);
@@ -122,7 +125,11 @@ class AdmissionTest {
     private CoordinatorConfig initialized() throws IOException {
         Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
         var config = new CoordinatorConfig(
-                "alone", folder.resolve("coordinator"), new TreeMap<>(Map.of("alone", freeAddress())), credentials);
+                "alone",
+                folder.resolve("coordinator"),
+                new TreeMap<>(Map.of("alone", freeAddress())),
+                credentials,
+                InputRoots.anywhere());
         CoordinatorNode.initialize(config);
         return config;
     }
@@ -148,7 +155,8 @@ class AdmissionTest {
                 folder.resolve(id),
                 1,
                 600 << 20,
-                Long.MAX_VALUE);
+                Long.MAX_VALUE,
+                InputRoots.anywhere());
         return new WorkerNode(settings, coordinator.credentials(), List.of(SiteMessage.class), handler);
     }
 

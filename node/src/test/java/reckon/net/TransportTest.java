@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.peers.Role;
 
 class TransportTest {
     record Note(int number) {}
@@ -36,13 +37,19 @@ class TransportTest {
         }
 
         Node(Credentials credentials, ChannelFactory<Channel> sockets) throws IOException {
-            transport = new Transport(new Address("127.0.0.1", 0), credentials, List.of(Note.class), this, sockets);
+            transport = new Transport(
+                    new Address("127.0.0.1", 0), credentials.identity(Role.WORKER), List.of(Note.class), this, sockets);
             transport.start();
         }
 
         @Override
         public void onMessage(String from, Object message, List<byte[]> payloads) {
             messages.add(new Received(from, message, payloads));
+        }
+
+        @Override
+        public boolean takes(Role sender, Object message) {
+            return true;
         }
 
         @Override

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.input.InputRoots;
 import reckon.plan.RunSettings;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
@@ -30,7 +31,7 @@ class KernelRunnerTest {
         var kernel = new Kernel(dir, 1, MemorySplit.of(1L << 30, 1));
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
-            try (var runner = new KernelRunner(kernel)) {
+            try (var runner = new KernelRunner(kernel, InputRoots.anywhere())) {
                 assertThat(CompletableFuture.supplyAsync(() -> runner.run(work, 0, 0, "a", new NoEdges())))
                         .succeedsWithin(Duration.ofSeconds(30))
                         .isEqualTo(new TaskReport(0, List.of(), List.of(), List.of()));

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import reckon.input.InputRoots;
 import reckon.net.Credentials;
 import reckon.plan.Edge;
 import reckon.plan.TaskPorts;
@@ -103,7 +104,8 @@ final class ManyWorkers {
                     settings.dir().resolve(id),
                     1,
                     600 << 20,
-                    Long.MAX_VALUE);
+                    Long.MAX_VALUE,
+                    InputRoots.anywhere());
             var messaging = new WorkerNode.Messaging(credentials, List.of(), (_, _, _) -> {});
             var _ = new WorkerNode(worker, messaging, KEPT_BYTES, _ -> new Uneven(settings.chain()));
         }

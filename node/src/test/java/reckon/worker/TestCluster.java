@@ -16,11 +16,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.net.Receiver;
 import reckon.net.Transport;
+import reckon.peers.Role;
 import reckon.plan.ReckonException;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
@@ -53,7 +55,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
     TestCluster(Path dir, int count, long keptBytes, long diskBytes, Topology topology, IntFunction<TaskRunner> runners)
             throws Exception {
         Credentials credentials = Certificates.create(dir.resolve("secrets"), List.of("127.0.0.1"));
-        transport = new Transport(ANY_PORT, credentials, List.of(Message.class), this);
+        transport = new Transport(ANY_PORT, credentials.identity(Role.COORDINATOR), List.of(Message.class), this);
         scheduler = new Scheduler(transport.address(), 1, topology, now(), this);
         transport.start();
         thread.scheduleWithFixedDelay(() -> on(scheduler::tick), 0, Scheduler.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -61,7 +63,15 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
             String id = "w" + index;
             TaskRunner runner = runners.apply(index);
             var settings = new WorkerNode.Settings(
-                    id, id, ANY_PORT, List.of(transport.address()), dir.resolve(id), 2, 1L << 30, diskBytes);
+                    id,
+                    id,
+                    ANY_PORT,
+                    List.of(transport.address()),
+                    dir.resolve(id),
+                    2,
+                    1L << 30,
+                    diskBytes,
+                    InputRoots.anywhere());
             workers.add(new WorkerNode(
                     settings,
                     new WorkerNode.Messaging(credentials, List.of(), (_, _, _) -> {}),
@@ -116,6 +126,11 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
         } finally {
             on(now -> scheduler.end(id, now));
         }
+    }
+
+    @Override
+    public boolean takes(Role sender, Object message) {
+        return true;
     }
 
     @Override

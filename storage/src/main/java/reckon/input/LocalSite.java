@@ -14,19 +14,30 @@ import reckon.sql.Sql;
 public final class LocalSite implements InputSite, AutoCloseable {
     private static final int MAX_DATABASES = 4;
 
+    private final InputRoots roots;
     private final BiFunction<String, Boolean, Store> stores;
     private final SequencedMap<List<Path>, Database> databases = new LinkedHashMap<>();
 
     public LocalSite() {
-        this(Store::at);
+        this(InputRoots.anywhere());
+    }
+
+    public LocalSite(InputRoots roots) {
+        this(roots, Store::at);
     }
 
     LocalSite(BiFunction<String, Boolean, Store> stores) {
+        this(InputRoots.anywhere(), stores);
+    }
+
+    private LocalSite(InputRoots roots, BiFunction<String, Boolean, Store> stores) {
+        this.roots = roots;
         this.stores = stores;
     }
 
     @Override
     public Survey survey(SurveyRequest request) {
+        check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
         List<Glob> globs = Glob.allOf(request.spec());
         List<Store.Entry> entries;
@@ -35,6 +46,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), 1, e);
         }
+        check(request.root(), request.spec().published(), entries);
         Database database = databaseFor(store);
         ReadOptions options = new ReadOptions(request.spec(), database);
         return switch (request.spec().format()) {
@@ -45,6 +57,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     @Override
     public Sample sample(SampleRequest request) {
+        check(request.root(), request.published(), List.of(request.pin().entry()));
         Store store = stores.apply(request.root(), request.published());
         Path target = Scratch.newPath(".parquet");
         Path spare = Scratch.newPath(".csv");
@@ -61,6 +74,13 @@ public final class LocalSite implements InputSite, AutoCloseable {
                 Scratch.delete(spare);
             }
         });
+    }
+
+    /** Before the first byte is read, since even an error can quote a file. The warehouse needs no root. */
+    private void check(String root, boolean published, List<Store.Entry> entries) {
+        if (!published) {
+            roots.check(root, entries.stream().map(Store.Entry::path).toList());
+        }
     }
 
     /** Each database is confined to one root, and starting one takes as long as a whole sample. */

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
@@ -34,6 +36,17 @@ public interface Warehouse {
     /** @param address an {@code s3://} address */
     static Warehouse open(String address, S3Store store) {
         return new S3Warehouse(store, S3Layout.of(address));
+    }
+
+    /** The folder or prefix that has the files of runs that are not published. */
+    static String stagingOf(String address) {
+        try {
+            return S3Address.matches(address)
+                    ? S3Layout.of(address).data().toString()
+                    : new FolderLayout(Path.of(address)).staging().toString();
+        } catch (IOException e) {
+            throw ReckonException.of("find the warehouse " + address, e);
+        }
     }
 
     /** Refuses a key under which nothing could be published. To be called before admission. */

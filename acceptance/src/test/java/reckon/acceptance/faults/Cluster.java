@@ -33,7 +33,7 @@ final class Cluster implements AutoCloseable {
     final List<Node> workers = new CopyOnWriteArrayList<>();
     final Setup setup;
     final Optional<Bucket> bucket;
-    private final Optional<OwnDisks> disks;
+    final Optional<OwnDisks> disks;
     private final Path folder;
     private final Credentials credentials;
     private final Map<Node, Endpoint> endpoints = new ConcurrentHashMap<>();
@@ -211,7 +211,7 @@ final class Cluster implements AutoCloseable {
                 Stream.concat(network.enter(machine).stream(), wrapper.stream()).toList(),
                 Stream.concat(
                                 arguments,
-                                Stream.of("--credentials", credentials.folder().toString()))
+                                Stream.of("--credentials", credentials.folder().toString(), "--input-root", "/"))
                         .toList());
         bucket.ifPresent(present -> node.setVariables(present.environment));
         return node;

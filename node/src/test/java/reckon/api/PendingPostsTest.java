@@ -1,0 +1,54 @@
+package reckon.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+
+class PendingPostsTest {
+    private final List<Runnable> started = new ArrayList<>();
+    private final PendingPosts posts = new PendingPosts(started::add);
+    private String input = "first";
+    private final Route route = Route.post("/v1/runs", _ -> Optional.of(input));
+
+    private Optional<?> post(Map<String, String> query) throws Exception {
+        return posts.handle(route, new Request(List.of(), query, "{}"));
+    }
+
+    private void assertPending(Map<String, String> query) {
+        assertThatThrownBy(() -> post(query)).isInstanceOf(TimeoutException.class);
+    }
+
+    @Test
+    void anAnswerGoesOnlyToTheTicketThatAskedForIt() throws Exception {
+        Map<String, String> early = Map.of("wait", "0", "ticket", "a");
+        Map<String, String> late = Map.of("wait", "0", "ticket", "b");
+        assertPending(early);
+        assertPending(early);
+        assertThat(started).hasSize(1);
+        started.getLast().run();
+
+        input = "corrected";
+        assertPending(late);
+        started.getLast().run();
+
+        assertThat(post(late)).isEqualTo(Optional.of("corrected"));
+        assertThat(post(early)).isEqualTo(Optional.of("first"));
+    }
+
+    @Test
+    void pollingWithoutATicketSharesWorkButNeverGetsAKeptAnswer() {
+        assertPending(Map.of("wait", "0"));
+        assertPending(Map.of("wait", "0"));
+        assertThat(started).hasSize(1);
+        started.getLast().run();
+
+        assertPending(Map.of("wait", "0"));
+        assertThat(started).hasSize(2);
+    }
+}
