@@ -3,7 +3,7 @@ package reckon.input;
 import reckon.columns.Vector;
 
 /** The rows of one split, a window at a time. A column is decoded only at the rows that are asked for. */
-interface FileRows extends AutoCloseable {
+public interface FileRows extends AutoCloseable {
     /** Moves on to the next window, and returns its rows: about {@code maxRows} at most, and 0 at the end. */
     int advance(int maxRows);
 

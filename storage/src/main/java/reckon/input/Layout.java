@@ -29,7 +29,7 @@ public record Layout(
     public record Field(String name, Type type, int votes, long bytes) {}
 
     /** As in DuckDB, names match whatever their case. */
-    static String keyOf(String name) {
+    public static String keyOf(String name) {
         return name.toLowerCase(Locale.ROOT);
     }
 

@@ -6,7 +6,7 @@ import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 
 /** An input file in use by one thread. */
-interface OpenFile extends RandomAccess, AutoCloseable {
+public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 

@@ -3,4 +3,4 @@ package reckon.input;
 import reckon.plan.Type;
 
 /** A column that a scan takes from a file: where the file has it, and the type that the scan wants. */
-record StoredColumn(int position, String name, Type type) {}
+public record StoredColumn(int position, String name, Type type) {}

@@ -1,9 +1,10 @@
 package reckon.input;
 
-import static reckon.input.TextValues.UNUSUAL;
-
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import reckon.input.text.DayOrder;
+import reckon.input.text.Spelling;
+import reckon.input.text.TextType;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
@@ -27,6 +28,7 @@ final class TextCast {
     private final String format;
     private final boolean readsIso;
     private final byte point;
+    private final TextType reader;
 
     TextCast(String column, Type type, CsvDialect dialect) {
         this.type = type;
@@ -38,22 +40,12 @@ final class TextCast {
             case TIMESTAMP, TIMESTAMPTZ -> dialect.timestampFormat();
             default -> "";
         };
+        reader = TextType.of(type, new Spelling((char) point, "", format, format, DayOrder.UNKNOWN), declared);
         readsIso = AGREES_WITH_ISO.matcher(format).matches();
     }
 
-    /** The stored value, or {@link TextValues#UNUSUAL}. */
     long usual(byte[] text, int start, int end) {
-        return switch (type.kind()) {
-            case BIGINT -> TextValues.exact(text, start, end, 18, 0, point);
-            case INTEGER -> TextValues.exact(text, start, end, 9, 0, point);
-            case SMALLINT -> TextValues.exact(text, start, end, 4, 0, point);
-            case DECIMAL ->
-                type.width() > 18 ? UNUSUAL : TextValues.exact(text, start, end, type.width(), type.scale(), point);
-            case DOUBLE -> TextValues.floating(text, start, end, point);
-            case DATE -> readsIso ? TextValues.date(text, start, end) : UNUSUAL;
-            case TIMESTAMP -> readsIso ? TextValues.timestamp(text, start, end) : UNUSUAL;
-            default -> UNUSUAL;
-        };
+        return reader.usual(text, start, end);
     }
 
     /** The conversion for DuckDB, which gives NULL where it fails. */

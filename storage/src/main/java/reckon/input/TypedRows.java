@@ -13,6 +13,7 @@ import reckon.columns.Batches;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.text.UsualValues;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
@@ -53,7 +54,7 @@ final class TypedRows implements FileRows {
         boolean allUsual = true;
         for (int i = 0; i < count; i++) {
             values[i] = text.isNull(i) ? 0 : cast.usual(text.data(), text.offsets()[i], text.offsets()[i + 1]);
-            allUsual &= values[i] != TextValues.UNUSUAL;
+            allUsual &= values[i] != UsualValues.UNUSUAL;
         }
         boolean allNull = allUsual && text.offsets()[count] == text.offsets()[0];
         if (allNull) {
@@ -68,7 +69,7 @@ final class TypedRows implements FileRows {
         int[] positions = new int[values.length];
         Arrays.fill(positions, -1);
         for (int i = 0; i < values.length; i++) {
-            if (values[i] == TextValues.UNUSUAL) {
+            if (values[i] == UsualValues.UNUSUAL) {
                 positions[i] = distinct.computeIfAbsent(Vectors.text(text, i), _ -> distinct.size());
             }
         }

@@ -1,13 +1,13 @@
-package reckon.input;
+package reckon.input.text;
 
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 
-/** Reads numbers and times in their usual spelling. Any other spelling, right or wrong, is left to DuckDB. */
-final class TextValues {
-    /** Never the result for a text that is read here. As a DOUBLE it is -0.0, which DuckDB then reads. */
-    static final long UNUSUAL = Long.MIN_VALUE;
+/** Reads numbers and times in their usual spelling. Any other spelling, right or wrong, takes the slow way. */
+public final class UsualValues {
+    /** Never the result for a text that is read here. As a DOUBLE it is -0.0, which takes the slow way. */
+    public static final long UNUSUAL = Long.MIN_VALUE;
 
     private static final int MAX_DIGITS = 18;
     private static final int DATE_LENGTH = "2027-01-04".length();
@@ -20,7 +20,7 @@ final class TextValues {
         }
     }
 
-    private TextValues() {}
+    private UsualValues() {}
 
     /** An unscaled number of at most {@code width} digits, with no leading zero and no more decimals than it keeps. */
     static long exact(byte[] text, int start, int end, int width, int scale, byte point) {

@@ -1,0 +1,101 @@
+package reckon.input.text;
+
+import static reckon.input.text.UsualValues.UNUSUAL;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Type;
+
+/**
+ * Reads texts as one type. A text fits only if all of it is the value and the type holds all of the value; spaces
+ * around it do not count. DuckDB's own cast rounds 1.5 to an integer, skips the PM of a time and reads 27 as a year.
+ */
+public final class TextType {
+    /** Trailing zeros of a fraction, spaces and quotes: what two spellings of one nested value may differ in. */
+    private static final String BARE =
+            "regexp_replace(lower(%s), '(\\.\\d*[1-9])0+\\b|\\.0+\\b|[\\s''\"]', '\\1', 'g')";
+
+    private static final Pattern INTERVAL =
+            Pattern.compile("(?=.)(-?\\d+(\\.\\d+)? *\\p{Alpha}+ *)*+(-?\\d+:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?|ago)?");
+
+    private final Type type;
+    private final byte point;
+    private final boolean readsIso;
+    private final Function<String, @Nullable Exact> reader;
+
+    TextType(Type type, Spelling spelling, Strictness strictness) {
+        this.type = type;
+        point = (byte) spelling.point();
+        readsIso = TimeText.readsIso(type, spelling);
+        reader = switch (type.kind()) {
+            case TINYINT,
+                    SMALLINT,
+                    INTEGER,
+                    BIGINT,
+                    HUGEINT,
+                    UTINYINT,
+                    USMALLINT,
+                    UINTEGER,
+                    UBIGINT,
+                    UHUGEINT,
+                    DECIMAL,
+                    FLOAT,
+                    DOUBLE -> new NumberText(type, spelling, strictness)::read;
+            case DATE, TIME, TIMETZ, TIMESTAMP_S, TIMESTAMP_MS, TIMESTAMP, TIMESTAMP_NS, TIMESTAMPTZ ->
+                new TimeText(type, spelling, strictness)::read;
+            case BOOLEAN -> text -> truth(text, strictness == Strictness.DECLARED);
+            case INTERVAL -> text -> INTERVAL.matcher(text).matches() ? new Exact(text, null) : null;
+            case UUID, VARCHAR, BLOB, LIST, ARRAY, STRUCT, MAP -> text -> new Exact(text, null);
+        };
+    }
+
+    /** @param declared whether the pipeline gave the type. If not, a code such as {@code 007} is no number. */
+    public static TextType of(Type type, Spelling spelling, boolean declared) {
+        return new TextType(type, spelling, declared ? Strictness.DECLARED : Strictness.DETECTED);
+    }
+
+    /** The value, or nothing if the text does not fit. */
+    public Optional<Exact> read(String text) {
+        boolean verbatim = type.kind() == Type.Kind.VARCHAR || type.kind() == Type.Kind.BLOB;
+        return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
+    }
+
+    /** What {@link #read} would store, many times faster, or {@link UsualValues#UNUSUAL} if that must be asked. */
+    public long usual(byte[] text, int start, int end) {
+        return switch (type.kind()) {
+            case BIGINT -> UsualValues.exact(text, start, end, 18, 0, point);
+            case INTEGER -> UsualValues.exact(text, start, end, 9, 0, point);
+            case SMALLINT -> UsualValues.exact(text, start, end, 4, 0, point);
+            case DECIMAL ->
+                type.width() > 18 ? UNUSUAL : UsualValues.exact(text, start, end, type.width(), type.scale(), point);
+            case DOUBLE -> UsualValues.floating(text, start, end, point);
+            case DATE -> readsIso ? UsualValues.date(text, start, end) : UNUSUAL;
+            case TIMESTAMP -> readsIso ? UsualValues.timestamp(text, start, end) : UNUSUAL;
+            default -> UNUSUAL;
+        };
+    }
+
+    /** SQL that turns SQL for an {@link Exact#text} into the type, or into NULL if it does not fit. */
+    public String cast(String text) {
+        if (type.children().isEmpty()) {
+            return "TRY_CAST(" + text + " AS " + type.sql() + ")";
+        }
+        // A nested value lost nothing if it is written back as it came.
+        String value = "TRY(CAST(" + text + " AS " + type.sql() + "))";
+        return "CASE WHEN " + BARE.formatted("CAST(" + value + " AS VARCHAR)") + " = " + BARE.formatted(text) + " THEN "
+                + value + " END";
+    }
+
+    private static @Nullable Exact truth(String text, boolean declared) {
+        String word = text.toLowerCase(Locale.ROOT);
+        return switch (word) {
+            case "true", "false" -> Exact.of(word, word.equals("true") ? 1 : 0);
+            case "t", "yes", "y", "1" -> declared ? Exact.of("true", 1) : null;
+            case "f", "no", "n", "0" -> declared ? Exact.of("false", 0) : null;
+            default -> null;
+        };
+    }
+}
