@@ -5,15 +5,11 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
-import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -31,6 +27,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * gateway, and do not cover an answer that breaks off while it is being read.
  */
 final class Gateways {
+    private static final int FORBIDDEN = 403;
     private static final int MAX_ATTEMPTS = 12;
     private static final Duration FIRST_BACKOFF = Duration.ofMillis(25);
     private static final Duration MAX_BACKOFF = Duration.ofSeconds(4);
@@ -38,6 +35,7 @@ final class Gateways {
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
 
     private final S3Settings settings;
+    private final S3Credentials credentials;
     private final SdkHttpClient http;
     private final List<Gateway> all;
 
@@ -52,6 +50,7 @@ final class Gateways {
 
     Gateways(S3Settings settings, SdkHttpClient http) {
         this.settings = settings;
+        this.credentials = new S3Credentials(settings);
         this.http = http;
         this.all = settings.gateways().isEmpty()
                 ? List.of(new Gateway(null))
@@ -69,7 +68,11 @@ final class Gateways {
             try {
                 return request.send(gateway.client());
             } catch (S3Exception e) {
-                if (!isPassing(e) || attempt == MAX_ATTEMPTS) {
+                boolean mayLackProvider = e.statusCode() == FORBIDDEN && credentials.isAnonymous() && attempt == 1;
+                if (hasExpired(e) || mayLackProvider) {
+                    credentials.searchAgain();
+                }
+                if (!(isPassing(e) || mayLackProvider) || attempt == MAX_ATTEMPTS) {
                     throw failure(isPassing(e) ? Kind.TRANSIENT : Kind.DATA, what, e);
                 }
             } catch (SdkException | IOException | UncheckedIOException e) {
@@ -96,12 +99,23 @@ final class Gateways {
      * are uploads that were cut off or damaged.
      */
     private static boolean isPassing(S3Exception e) {
-        String code = e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
-        return code == null
+        String code = codeOf(e);
+        return code.isEmpty()
+                || hasExpired(e)
                 || e.statusCode() >= 500
                 || List.of(408, 409, 429).contains(e.statusCode())
                 || List.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
                         .contains(code);
+    }
+
+    private static boolean hasExpired(S3Exception e) {
+        return List.of("ExpiredToken", "TokenRefreshRequired").contains(codeOf(e));
+    }
+
+    private static String codeOf(S3Exception e) {
+        return e.awsErrorDetails() == null
+                ? ""
+                : Objects.toString(e.awsErrorDetails().errorCode(), "");
     }
 
     private static void backOff(int attempt, String what) {
@@ -118,17 +132,6 @@ final class Gateways {
         return new ReckonException(kind, "Cannot " + what + ": " + cause.getMessage(), cause);
     }
 
-    private AwsCredentialsProvider credentials() {
-        if (settings.accessKey().isEmpty()) {
-            return AnonymousCredentialsProvider.create();
-        }
-        return StaticCredentialsProvider.create(
-                settings.sessionToken().isEmpty()
-                        ? AwsBasicCredentials.create(settings.accessKey(), settings.secretKey())
-                        : AwsSessionCredentials.create(
-                                settings.accessKey(), settings.secretKey(), settings.sessionToken()));
-    }
-
     private final class Gateway {
         private final @Nullable URI endpoint;
         private volatile long shunnedUntilNanos = System.nanoTime();
@@ -142,11 +145,11 @@ final class Gateways {
             if (client == null) {
                 S3ClientBuilder builder = S3Client.builder()
                         .region(Region.of(settings.region()))
-                        .credentialsProvider(credentials())
+                        .credentialsProvider(credentials)
                         // Stated, because the mode "auto" would ask the instance metadata.
                         .defaultsMode(DefaultsMode.STANDARD)
                         .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()))
-                        // Not every store knows the newer checksums. TLS or the signature's SHA-256 covers an upload.
+                        // The SDK sends its checksums in a trailer, which not every store knows. See Uploads.
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                         .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))

@@ -8,16 +8,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -71,22 +75,64 @@ public final class S3Store {
 
     /** Every object whose key starts with the prefix. */
     public List<Listed> list(String bucket, String prefix) {
-        return pages(
-                ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).build(),
-                page -> page.contents().stream()
-                        .map(object -> new Listed(new S3Address(bucket, object.key()), object.size(), object.eTag()))
-                        .toList());
+        return pages(listing(bucket, prefix).build(), page -> objectsOf(bucket, page));
+    }
+
+    /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */
+    public List<Listed> listAfter(S3Address folder, String key, int atMost) {
+        ListObjectsV2Request request = listing(folder.bucket(), folder.folderPrefix())
+                .startAfter(key)
+                .maxKeys(atMost)
+                .build();
+        return objectsOf(folder.bucket(), call("list " + folder, client -> whole(client.listObjectsV2(request))));
+    }
+
+    /** Empty if there is no such object. */
+    public Optional<Listed> head(S3Address object) {
+        return call("find " + object, client -> {
+            try {
+                HeadObjectResponse head =
+                        client.headObject(it -> it.bucket(object.bucket()).key(object.key()));
+                return Optional.of(new Listed(object, head.contentLength(), head.eTag()));
+            } catch (S3Exception e) {
+                if (e.statusCode() == NOT_FOUND) {
+                    return Optional.empty();
+                }
+                // The answer has no body to say what is wrong, such as an expired token. That of a read has.
+                return parse(
+                        client,
+                        object,
+                        in -> new Listed(
+                                object,
+                                in.response().contentLength(),
+                                in.response().eTag()));
+            }
+        });
+    }
+
+    /** XML cannot hold most control characters, so keys travel encoded. The SDK decodes them. */
+    private static ListObjectsV2Request.Builder listing(String bucket, String prefix) {
+        return ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);
+    }
+
+    private static List<Listed> objectsOf(String bucket, ListObjectsV2Response page) {
+        return page.contents().stream()
+                .map(object -> new Listed(new S3Address(bucket, object.key()), object.size(), object.eTag()))
+                .toList();
+    }
+
+    private static ListObjectsV2Response whole(ListObjectsV2Response page) throws EOFException {
+        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
+            throw new EOFException("the listing does not say where it goes on");
+        }
+        return page;
     }
 
     /** The names of the folders directly below one. */
     public List<String> listFolders(S3Address folder) {
         String prefix = folder.folderPrefix();
         return pages(
-                ListObjectsV2Request.builder()
-                        .bucket(folder.bucket())
-                        .prefix(prefix)
-                        .delimiter("/")
-                        .build(),
+                listing(folder.bucket(), prefix).delimiter("/").build(),
                 page -> page.commonPrefixes().stream()
                         .map(CommonPrefix::prefix)
                         .map(child -> child.substring(prefix.length(), child.length() - 1))
@@ -100,13 +146,7 @@ public final class S3Store {
         do {
             ListObjectsV2Request request =
                     first.toBuilder().continuationToken(token).build();
-            ListObjectsV2Response page = call(what, client -> {
-                ListObjectsV2Response answer = client.listObjectsV2(request);
-                if (answer.isTruncated() == null || (answer.isTruncated() && answer.nextContinuationToken() == null)) {
-                    throw new EOFException("the listing does not say where it goes on");
-                }
-                return answer;
-            });
+            ListObjectsV2Response page = call(what, client -> whole(client.listObjectsV2(request)));
             all.addAll(contents.apply(page));
             token = page.isTruncated() ? page.nextContinuationToken() : null;
         } while (token != null);
@@ -141,14 +181,18 @@ public final class S3Store {
 
     /** Empty if there is no such object. The parser need not read to the end. */
     public <T> Optional<T> parse(S3Address object, Parser<T> parser) {
-        return call("read " + object, client -> {
-            try (InputStream in =
-                    client.getObject(it -> it.bucket(object.bucket()).key(object.key()))) {
-                return Optional.of(parser.parse(in));
-            } catch (NoSuchKeyException e) {
-                return Optional.empty();
-            }
-        });
+        return call("read " + object, client -> parse(client, object, parser::parse));
+    }
+
+    private static <T> Optional<T> parse(
+            S3Client client, S3Address object, IOFunction<ResponseInputStream<GetObjectResponse>, T> parser)
+            throws IOException {
+        try (ResponseInputStream<GetObjectResponse> in =
+                client.getObject(it -> it.bucket(object.bucket()).key(object.key()))) {
+            return Optional.of(parser.apply(in));
+        } catch (NoSuchKeyException e) {
+            return Optional.empty();
+        }
     }
 
     /** The object appears whole or not at all. */
@@ -156,16 +200,18 @@ public final class S3Store {
         uploads.upload(file, object);
     }
 
+    public void put(S3Address object, byte[] bytes) {
+        uploads.put(object, RequestBody.fromBytes(bytes));
+    }
+
     /** Returns false if the object exists, which may be the work of this call's own first try. */
     public boolean create(S3Address object, byte[] bytes) {
+        RequestBody body = RequestBody.fromBytes(bytes);
+        PutObjectRequest request =
+                uploads.request(object, body).ifNoneMatch("*").build();
         return call("write " + object, client -> {
             try {
-                client.putObject(
-                        it -> it.bucket(object.bucket())
-                                .key(object.key())
-                                .ifNoneMatch("*")
-                                .overrideConfiguration(uploads.deadlineFor(bytes.length)),
-                        RequestBody.fromBytes(bytes));
+                client.putObject(request, body);
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED) {

@@ -23,12 +23,12 @@ final class UploadRehearsal implements SdkHttpClient {
     static void run() {
         List<URI> nowhere = List.of(URI.create("http://rehearsal.invalid"));
         Gateways gateways = new Gateways(
-                new S3Settings(nowhere, "nowhere", "made", "up", "", S3Settings.DEFAULT_TIMEOUT),
+                new S3Settings(nowhere, "nowhere", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT),
                 new UploadRehearsal());
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
         RequestBody body = RequestBody.fromBytes(new byte[BYTES]);
         for (int i = 0; i < UPLOADS; i++) {
-            uploads.put(new S3Address("rehearsal", "table/" + i), body, BYTES);
+            uploads.put(new S3Address("rehearsal", "table/" + i), body);
         }
     }
 

@@ -3,23 +3,41 @@ package reckon.s3;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
+import software.amazon.awssdk.checksums.SdkChecksum;
+import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Response;
 
 /** Sends a file in one request, or in parts if it is large, so that a failure repeats only so much. */
 final class Uploads {
     static final long PART_BYTES = 128L << 20;
     private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
+    private static final int MAX_UPLOADS = 3;
+    /** Tells an upload's object from an older one under its key. */
+    private static final String MARK = "reckon-upload";
 
     private final Gateways gateways;
     private final Duration timeout;
@@ -32,7 +50,7 @@ final class Uploads {
     }
 
     /** A socket's time-out covers reads only, so a gateway that stops taking bytes would hold a writer for ever. */
-    AwsRequestOverrideConfiguration deadlineFor(long bytes) {
+    private AwsRequestOverrideConfiguration deadlineFor(long bytes) {
         return AwsRequestOverrideConfiguration.builder()
                 .apiCallAttemptTimeout(timeout.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI))
                 .build();
@@ -40,42 +58,79 @@ final class Uploads {
 
     void upload(Path file, S3Address object) throws IOException {
         long size = Files.size(file);
-        String what = "write " + object;
         if (size <= partBytes) {
-            put(object, body(file, 0, size), size);
+            put(object, body(file, 0, size));
             return;
         }
+        for (int attempt = 1; ; attempt++) {
+            try {
+                uploadInParts(file, size, object);
+                return;
+            } catch (ReckonException e) {
+                if (!(e.getCause() instanceof NoSuchUploadException) || attempt == MAX_UPLOADS) {
+                    throw new IOException(e);
+                }
+            }
+        }
+    }
+
+    void put(S3Address object, RequestBody body) {
+        PutObjectRequest request = request(object, body).build();
+        gateways.call("write " + object, client -> client.putObject(request, body));
+    }
+
+    /** A bucket with Object Lock takes nothing without a checksum. A store that does not know this header ignores it. */
+    PutObjectRequest.Builder request(S3Address object, RequestBody body) {
+        return PutObjectRequest.builder()
+                .bucket(object.bucket())
+                .key(object.key())
+                .checksumCRC32(checksum(DefaultChecksumAlgorithm.CRC32, body))
+                .overrideConfiguration(deadlineFor(body.optionalContentLength().orElseThrow()));
+    }
+
+    private void uploadInParts(Path file, long size, S3Address object) {
+        String what = "write " + object;
+        Map<String, String> mark = Map.of(MARK, UUID.randomUUID().toString());
         String id = gateways.call(
                         what,
-                        client -> client.createMultipartUpload(
-                                it -> it.bucket(object.bucket()).key(object.key())))
+                        client -> client.createMultipartUpload(it ->
+                                it.bucket(object.bucket()).key(object.key()).metadata(mark)))
                 .uploadId();
         try {
             List<CompletedPart> parts = new ArrayList<>();
             for (long position = 0; position < size; position += partBytes) {
                 parts.add(uploadPart(file, object, id, parts.size() + 1, Math.min(partBytes, size - position)));
             }
-            gateways.call(
-                    what,
-                    client -> client.completeMultipartUpload(it -> it.bucket(object.bucket())
+            gateways.<S3Response>call(what, client -> {
+                try {
+                    return client.completeMultipartUpload(it -> it.bucket(object.bucket())
                             .key(object.key())
                             .uploadId(id)
-                            .multipartUpload(upload -> upload.parts(parts))));
+                            .multipartUpload(upload -> upload.parts(parts)));
+                } catch (NoSuchUploadException e) {
+                    // So the store also answers the repeat of a request that worked.
+                    return withMark(client, object, mark).orElseThrow(() -> e);
+                }
+            });
         } catch (ReckonException e) {
-            // Also when the answer to the last step was lost: the repeat is refused, but another attempt can succeed.
-            throw new IOException(abandon(object, id, e));
+            throw abandon(object, id, e);
         }
     }
 
-    void put(S3Address object, RequestBody body, long size) {
-        gateways.call(
-                "write " + object,
-                client -> client.putObject(
-                        it -> it.bucket(object.bucket()).key(object.key()).overrideConfiguration(deadlineFor(size)),
-                        body));
+    private static Optional<HeadObjectResponse> withMark(S3Client client, S3Address object, Map<String, String> mark) {
+        try {
+            return Optional.of(
+                            client.headObject(it -> it.bucket(object.bucket()).key(object.key())))
+                    .filter(head -> head.metadata().entrySet().containsAll(mark.entrySet()));
+        } catch (NoSuchKeyException e) {
+            return Optional.empty();
+        }
     }
 
+    /** By MD5, since any other checksum of parts has to be announced, and a store that does not know it may refuse. */
     private CompletedPart uploadPart(Path file, S3Address object, String id, int number, long length) {
+        RequestBody body = body(file, (number - 1) * partBytes, length);
+        String md5 = checksum(DefaultChecksumAlgorithm.MD5, body);
         String version = gateways.call(
                         "write part " + number + " of " + object,
                         client -> client.uploadPart(
@@ -83,10 +138,22 @@ final class Uploads {
                                         .key(object.key())
                                         .uploadId(id)
                                         .partNumber(number)
+                                        .contentMD5(md5)
                                         .overrideConfiguration(deadlineFor(length)),
-                                body(file, (number - 1) * partBytes, length)))
+                                body))
                 .eTag();
         return CompletedPart.builder().partNumber(number).eTag(version).build();
+    }
+
+    private static String checksum(ChecksumAlgorithm algorithm, RequestBody body) {
+        SdkChecksum checksum = SdkChecksum.forAlgorithm(algorithm);
+        try (InputStream in =
+                new CheckedInputStream(body.contentStreamProvider().newStream(), checksum)) {
+            in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw ReckonException.of("read a file for its upload", e);
+        }
+        return Base64.getEncoder().encodeToString(checksum.getChecksumBytes());
     }
 
     private ReckonException abandon(S3Address object, String id, ReckonException failure) {

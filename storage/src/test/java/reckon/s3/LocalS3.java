@@ -81,7 +81,7 @@ public final class LocalS3 {
     }
 
     public S3Settings settings(Duration timeout, URI... gateways) {
-        return new S3Settings(List.of(gateways), "us-east-1", USER, PASSWORD, "", timeout);
+        return new S3Settings(List.of(gateways), "us-east-1", USER, PASSWORD, "", false, timeout);
     }
 
     /** Its retries also wait for the server to come up. */

@@ -19,7 +19,8 @@ class S3SettingsTest {
                 "AWS_SECRET_ACCESS_KEY", "hidden"));
         List<URI> gateways = List.of(URI.create("http://127.0.0.1:2"), URI.create("http://127.0.0.1:3"));
         assertThat(settings)
-                .isEqualTo(new S3Settings(gateways, "eu-west-2", "id", "hidden", "", S3Settings.DEFAULT_TIMEOUT));
+                .isEqualTo(
+                        new S3Settings(gateways, "eu-west-2", "id", "hidden", "", false, S3Settings.DEFAULT_TIMEOUT));
         assertThat(settings.toString()).doesNotContain("hidden");
     }
 
@@ -29,6 +30,21 @@ class S3SettingsTest {
                 .hasMessageContaining("AWS_SECRET_ACCESS_KEY");
         assertThatThrownBy(() -> S3Settings.from(Map.of("AWS_ENDPOINT_URL", "127.0.0.1:9000")))
                 .hasMessageContaining("127.0.0.1:9000");
+    }
+
+    @Test
+    void instanceMetadataIsForAwsItselfUnlessTheEnvironmentSaysOtherwise() {
+        String off = "AWS_EC2_METADATA_DISABLED";
+        String endpoint = "AWS_ENDPOINT_URL";
+        assertThat(List.of(Map.<String, String>of(), Map.of(endpoint, "http://127.0.0.1:1", off, "false")))
+                .allMatch(environment -> S3Settings.from(environment).asksInstanceMetadata());
+        assertThat(List.of(Map.of(off, "true"), Map.of(endpoint, "http://127.0.0.1:1")))
+                .noneMatch(environment -> S3Settings.from(environment).asksInstanceMetadata());
+    }
+
+    @Test
+    void testsAndTheirChildProcessesNeverAskTheInstanceMetadata() {
+        assertThat(new ProcessBuilder().environment()).containsEntry("AWS_EC2_METADATA_DISABLED", "true");
     }
 
     @Test
