@@ -56,6 +56,13 @@ final class PlanningOptions {
     @Option(names = "--allow-gaps", description = "Let numbered rows reach no output.")
     boolean allowGaps;
 
+    @Option(
+            names = "--replaces",
+            paramLabel = "KEY",
+            description = "Correct that published run. It and its numbers stay, but published/ shows this run instead.")
+    @Nullable
+    String replaces;
+
     /** Plans in this process, for a cluster that need not exist. Earlier runs are those of the user's own cluster. */
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
         PipelineRequest request = request(null, null, false);
@@ -82,6 +89,7 @@ final class PlanningOptions {
                 edges,
                 failureRate,
                 allowGaps,
-                again);
+                again,
+                replaces);
     }
 }

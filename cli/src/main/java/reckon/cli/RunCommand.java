@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ final class RunCommand implements Callable<Integer> {
     static String describe(JsonNode run) {
         return String.format(
                 Locale.ROOT,
-                "Published %s in %.2f s: %,d rows from %,d files, %d tasks in %d attempts, consensus rounds: %d, series: %d.%n%s",
+                "Published %s in %.2f s: %,d rows from %,d files, %d tasks in %d attempts, consensus rounds: %d, series: %d.%s%n%s",
                 run.path("key").asString(),
                 run.path("seconds").asDouble(0),
                 run.path("input_rows").asLong(0),
@@ -82,6 +83,16 @@ final class RunCommand implements Callable<Integer> {
                 run.path("attempts").asLong(0),
                 run.path("rounds").asLong(0),
                 run.path("series").size(),
+                coverage(run),
                 run.path("output").asString());
+    }
+
+    /** A repeated key returns the old result, whatever has been published since. */
+    private static String coverage(JsonNode run) {
+        List<String> keys =
+                run.path("covers").valueStream().map(JsonNode::asString).toList();
+        return keys.isEmpty()
+                ? ""
+                : "\nIt covers " + String.join(", ", keys) + ". Use a new key to take in other runs.";
     }
 }

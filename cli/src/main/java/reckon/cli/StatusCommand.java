@@ -13,6 +13,7 @@ import picocli.CommandLine.Mixin;
 import reckon.client.ClusterView;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
+import tools.jackson.databind.JsonNode;
 
 @Command(name = "status", description = "Shows the nodes, the runs and the series.")
 final class StatusCommand implements Callable<Integer> {
@@ -83,10 +84,27 @@ final class StatusCommand implements Callable<Integer> {
                         run.path("key").asString(),
                         run.path("state").asString(),
                         100 * run.path("progress").asDouble(0),
-                        run.path("error").asString(run.path("waiting_for").asString("")))));
+                        run.path("error").asString(run.path("waiting_for").asString(afterlife(run))))));
+        if (!view.refusals().isEmpty()) {
+            lines.add("Refused submissions");
+        }
+        view.refusals()
+                .forEach(refusal -> lines.add(String.format(
+                        Locale.ROOT,
+                        "  %-24s %s  %s",
+                        refusal.path("key").asString(),
+                        refusal.path("submitted").asString(),
+                        refusal.path("error").asString())));
         lines.add("Series");
         view.series()
                 .forEachEntry((name, last) -> lines.add(String.format(Locale.ROOT, "  %-24s %d", name, last.asLong())));
         return String.join("\n", lines);
+    }
+
+    private static String afterlife(JsonNode run) {
+        if (run.path("retired").asBoolean(false)) {
+            return "retired";
+        }
+        return run.has("replaced_by") ? "replaced by " + run.path("replaced_by").asString() : "";
     }
 }

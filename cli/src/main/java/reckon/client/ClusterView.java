@@ -15,7 +15,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param error why there is no majority; runs and series are then empty
  */
-public record ClusterView(boolean majority, @Nullable String error, List<Node> nodes, JsonNode runs, JsonNode series) {
+public record ClusterView(
+        boolean majority, @Nullable String error, List<Node> nodes, JsonNode runs, JsonNode refusals, JsonNode series) {
     private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
     /** @param waitingFor what keeps a coordinator from taking part */
@@ -69,6 +70,7 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
                 error,
                 nodes,
                 status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
+                status.has("refusals") ? status.get("refusals") : ApiJson.MAPPER.createArrayNode(),
                 status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode());
     }
 
@@ -77,7 +79,7 @@ public record ClusterView(boolean majority, @Nullable String error, List<Node> n
     }
 
     public ClusterView withNodes(List<Node> newNodes) {
-        return new ClusterView(majority, error, newNodes, runs, series);
+        return new ClusterView(majority, error, newNodes, runs, refusals, series);
     }
 
     private static CompletableFuture<Node> ask(Endpoint endpoint) {

@@ -63,36 +63,42 @@ public final class PublishedRuns {
         if (replacements.containsKey(run.key()) || run.key().equals(replaces)) {
             return path.names(run.key()) ? List.of(run.key()) : List.of();
         }
-        return keysOf(run.key(), run.profile(), path);
+        return keysOf(run.key(), run.profile().replaces(), path);
     }
 
     /** The keys under which a path finds a run while that is neither replaced nor retired. */
-    public List<String> keysOf(String key, RunProfile profile, PublishedPath path) {
-        Stream<String> inherited =
-                lineFrom(profile.replaces()).stream().map(Run::key).filter(Predicate.not(path::names));
+    public List<String> keysOf(String key, @Nullable String replaces, PublishedPath path) {
+        Stream<String> inherited = lineFrom(replaces).stream().map(Run::key).filter(Predicate.not(path::names));
         return Stream.concat(Stream.of(key), inherited).filter(path::matchesKey).toList();
     }
 
-    /** The ids of the runs that a reader sees, sorted. */
-    public List<String> seenBy(RunProfile reader) {
+    /** The runs that a reader sees, oldest first. */
+    public List<Run> shownTo(RunProfile reader) {
         List<PublishedPath> paths = reader.paths();
         return byKey.values().stream()
                 .filter(run -> paths.stream().anyMatch(path -> shows(run, path, reader.replaces())))
-                .map(Run::id)
-                .sorted()
                 .toList();
     }
 
-    boolean shows(Run run, PublishedPath path, @Nullable String replaces) {
+    /** Their ids, sorted. */
+    public List<String> seenBy(RunProfile reader) {
+        return shownTo(reader).stream().map(Run::id).sorted().toList();
+    }
+
+    public boolean shows(Run run, PublishedPath path, @Nullable String replaces) {
         return hasTableFor(run, path, keysShowing(run, path, replaces));
+    }
+
+    /** Whether the path shows the run while that is published, and neither replaced nor retired. */
+    public boolean wouldShow(Run run, PublishedPath path) {
+        return hasTableFor(run, path, keysOf(run.key(), run.profile().replaces(), path));
     }
 
     /** Whether publishing a run changes what one of the paths shows, by its own tables or by hiding another's. */
     boolean wouldChange(Run writer, List<PublishedPath> paths) {
         Stream<Run> hidden = lineFrom(writer.profile().replaces()).stream().limit(1);
         return Stream.concat(Stream.of(writer), hidden)
-                .anyMatch(run -> paths.stream()
-                        .anyMatch(path -> hasTableFor(run, path, keysOf(run.key(), run.profile(), path))));
+                .anyMatch(run -> paths.stream().anyMatch(path -> wouldShow(run, path)));
     }
 
     private static boolean hasTableFor(Run run, PublishedPath path, List<String> keys) {

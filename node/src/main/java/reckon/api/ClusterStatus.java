@@ -6,7 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster as its leader sees it, confirmed by a majority. */
 public record ClusterStatus(
-        List<Coordinator> coordinators, List<Worker> workers, List<RunStatus> runs, SortedMap<String, Long> series) {
+        List<Coordinator> coordinators,
+        List<Worker> workers,
+        List<RunStatus> runs,
+        List<Refusal> refusals,
+        SortedMap<String, Long> series) {
+    /** One of the latest submissions that were turned away, also under a key that has a run. */
+    public record Refusal(String key, String submitted, String error) {}
+
     public record Coordinator(String id, String address, boolean leader) {}
 
     /** @param attempts those that it is running or about to run */

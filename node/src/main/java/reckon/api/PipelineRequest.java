@@ -14,6 +14,7 @@ import reckon.plan.ReckonException;
  * @param inputOnWorkers whether {@code input} is a folder on each worker's own disk
  * @param deadline an instant in ISO 8601
  * @param failureRate failures in a worker-hour
+ * @param replaces the key of the published run that this one corrects
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -30,7 +31,8 @@ public record PipelineRequest(
         String edges,
         @Nullable Double failureRate,
         boolean allowGaps,
-        boolean again) {
+        boolean again,
+        @Nullable String replaces) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");

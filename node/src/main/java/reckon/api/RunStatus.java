@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ public record RunStatus(
         SortedMap<String, Numbers> series,
         int rounds,
         int logEntries,
+        @Nullable String replaces,
+        @Nullable String replacedBy,
+        boolean retired,
         @JsonUnwrapped Figures figures) {
     @JsonIgnore
     public boolean isLate() {
@@ -50,8 +55,13 @@ public record RunStatus(
             int attempts,
             double taskSeconds,
             double redoneSeconds,
-            double speculativeSeconds) {
-        public static final Figures NONE = new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+            double speculativeSeconds,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> covers) {
+        public static final Figures NONE = new Figures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+
+        public Figures {
+            covers = Objects.requireNonNullElse(covers, List.of());
+        }
 
         public Figures withSeconds(double newSeconds) {
             return new Figures(
@@ -65,7 +75,8 @@ public record RunStatus(
                     attempts,
                     taskSeconds,
                     redoneSeconds,
-                    speculativeSeconds);
+                    speculativeSeconds,
+                    covers);
         }
     }
 }

@@ -14,7 +14,12 @@ import reckon.schedule.RunRequest;
 record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehouse) {
     RunSettings settings() {
         return new RunSettings(
-                run.id(), plan.input(), warehouse, plan.timeZone(), execution.series(), execution.number());
+                run.id(),
+                plan.request().input(),
+                warehouse,
+                plan.request().timeZone(),
+                execution.series(),
+                execution.number());
     }
 
     RunRequest request() {
@@ -36,7 +41,8 @@ record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehou
                 work.attempts(),
                 work.taskSeconds(),
                 work.redoneSeconds(),
-                work.speculativeSeconds());
+                work.speculativeSeconds(),
+                plan.covers());
     }
 
     static Item toLedger(RoundItem item) {

@@ -1,6 +1,6 @@
 package reckon.coordinator;
 
-import java.util.SortedMap;
+import java.util.List;
 import reckon.api.PipelineRequest;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -9,25 +9,17 @@ import reckon.planner.Planned;
 import reckon.planner.explain.Explanation;
 import tools.jackson.core.JacksonException;
 
-/** Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader. */
-record AdmittedPlan(
-        String sql,
-        SortedMap<String, String> variables,
-        String input,
-        String timeZone,
-        StagePlan stages,
-        Explanation explanation) {
+/**
+ * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
+ *
+ * @param covers the keys of the runs that a roll-up reads
+ */
+record AdmittedPlan(PipelineRequest request, StagePlan stages, Explanation explanation, List<String> covers) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
-    private static final StoredFormat FORMAT = new StoredFormat(1);
+    private static final StoredFormat FORMAT = new StoredFormat(2);
 
-    static AdmittedPlan of(PipelineRequest request, Planned planned) {
-        return new AdmittedPlan(
-                request.sql(),
-                request.variables(),
-                request.input(),
-                request.timeZone(),
-                planned.plan(),
-                Explanation.of(planned));
+    static AdmittedPlan of(PipelineRequest request, Planned planned, List<String> covers) {
+        return new AdmittedPlan(request, planned.plan(), Explanation.of(planned), covers);
     }
 
     byte[] encode() {

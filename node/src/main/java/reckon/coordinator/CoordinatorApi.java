@@ -2,6 +2,8 @@ package reckon.coordinator;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
@@ -84,8 +87,9 @@ record CoordinatorApi(
     }
 
     private ClusterStatus status(Leadership leader) {
-        record Read(List<Run> runs, SortedMap<String, Long> series) {}
-        Read read = services.majority().readFresh(view -> new Read(view.runs(), view.series()));
+        record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
+        List<Submission> underWay = leader.admission().underWay();
+        Read read = services.majority().readFresh(view -> new Read(view.runs(), view.refusals(), view.series()));
         return new ClusterStatus(
                 services.majority().ledger().members().stream()
                         .map(member -> new ClusterStatus.Coordinator(
@@ -96,11 +100,36 @@ record CoordinatorApi(
                 leader.scheduler().workers().stream()
                         .map(CoordinatorApi::worker)
                         .toList(),
-                read.runs().stream()
-                        .skip(Math.max(0, read.runs().size() - LISTED_RUNS))
-                        .map(leader.views()::status)
+                listed(leader, read.runs(), underWay),
+                read.refusals().stream()
+                        .map(refusal -> new ClusterStatus.Refusal(
+                                refusal.key(),
+                                Instant.ofEpochMilli(refusal.submittedAtMillis())
+                                        .toString(),
+                                refusal.error()))
                         .toList(),
                 read.series());
+    }
+
+    /** One for each key. A submission that is being planned takes the place of its key's failed run. */
+    private static List<RunStatus> listed(Leadership leader, List<Run> runs, List<Submission> underWay) {
+        Map<String, Submission> planning = new LinkedHashMap<>();
+        underWay.forEach(submission -> planning.putIfAbsent(submission.key(), submission));
+        List<RunStatus> listed = new ArrayList<>();
+        for (int i = 0; i < runs.size(); i++) {
+            Run run = runs.get(i);
+            Submission again = planning.get(run.key());
+            if (run.state() != Run.State.FAILED
+                    || again == null
+                    || again.time().toEpochMilli() <= run.admittedAtMillis()) {
+                planning.remove(run.key());
+                if (i >= runs.size() - LISTED_RUNS || run.state().isUndecided()) {
+                    listed.add(leader.views().status(run));
+                }
+            }
+        }
+        planning.values().forEach(submission -> listed.add(RunViews.beingPlanned(submission)));
+        return listed;
     }
 
     private Route.Page metrics() {

@@ -7,10 +7,12 @@ record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admiss
         SchedulerHost scheduler = new SchedulerHost(services, term, publisher::isInStep);
         publisher.start();
         scheduler.start();
+        Admission admission = new Admission(services, publisher, scheduler);
+        Chores.start("replanning", services, publisher, new Replanning(services.majority(), admission, term));
         return new Leadership(
                 publisher,
                 scheduler,
-                new Admission(services, publisher, scheduler),
+                admission,
                 new RunViews(services, publisher, scheduler, new Rationed<>(System::nanoTime, RunViews::isLarge)));
     }
 

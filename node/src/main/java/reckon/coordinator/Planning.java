@@ -75,6 +75,16 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         return sources.stream().filter(source -> !source.spec().published()).flatMap(source -> source.files().stream());
     }
 
+    /** The paths that lead to tables of earlier runs, without {@code published/} in front. */
+    static List<String> publishedPaths(List<Source> sources) {
+        return sources.stream()
+                .filter(source -> source.spec().published())
+                .flatMap(source -> source.spec().globs().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     public Planned plan() {
         return Planner.plan(pipeline, statistics, options);
     }

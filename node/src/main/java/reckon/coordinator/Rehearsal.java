@@ -21,6 +21,7 @@ import reckon.input.InputSite;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
 import reckon.ledger.Command;
+import reckon.ledger.PublishedRuns;
 import reckon.plan.RunSettings;
 import reckon.plan.SourceSpec;
 import reckon.planner.PlanOptions;
@@ -91,7 +92,8 @@ public final class Rehearsal {
     private static void admit(PipelineRequest request, PlanOptions.Cluster cluster, Supplier<Catalog> catalog) {
         for (int i = 0; i < PLANS; i++) {
             Planned planned = Planning.with(request, Instant.now(), catalog.get(), cluster, Planning::plan);
-            Command.Admit admit = new Submission("", request, Instant.now(), 0).command(planned);
+            Command.Admit admit =
+                    new Submission("", request, Instant.now(), 0).command(planned, new PublishedRuns(List.of()));
             var _ = new Work(
                             AdmittedPlan.decode(admit.plan()).stages(),
                             new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))

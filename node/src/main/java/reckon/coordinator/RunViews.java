@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.LedgerState;
-import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Json;
+import reckon.plan.Retention;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
 record RunViews(
@@ -54,9 +54,11 @@ record RunViews(
                 state.isCommitted()
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
-                waitingFor(state, progress),
+                waitingFor(run, state, progress),
                 state == Run.State.FAILED ? run.result().error() : null,
-                state == Run.State.PUBLISHED ? services.warehouse().locationOf(run.key()) : null,
+                state == Run.State.PUBLISHED && run.retention() == Retention.KEPT
+                        ? services.warehouse().locationOf(run.key())
+                        : null,
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
                 run.deadlineMillis() == 0
                         ? null
@@ -68,18 +70,32 @@ record RunViews(
                 series,
                 run.rounds(),
                 run.logEntries(),
+                run.profile().replaces(),
+                services.majority()
+                        .read(view -> view.published().replacementOf(run.key()))
+                        .orElse(null),
+                run.retention() != Retention.KEPT,
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
 
-    /** Of a submission that never reached the ledger, and so has no id. */
     static RunStatus cancelled(Submission submission) {
+        return outsideLedger(submission, "failed", null, LedgerState.CANCELLED);
+    }
+
+    static RunStatus beingPlanned(Submission submission) {
+        return outsideLedger(submission, "queued", "its plan, which needs workers and its input", null);
+    }
+
+    /** It has no id. */
+    private static RunStatus outsideLedger(
+            Submission submission, String state, @Nullable String waitingFor, @Nullable String error) {
         return new RunStatus(
                 submission.key(),
                 "",
-                "failed",
+                state,
                 0,
-                null,
-                LedgerState.CANCELLED,
+                waitingFor,
+                error,
                 null,
                 submission.time().toString(),
                 submission.request().deadline(),
@@ -87,6 +103,9 @@ record RunViews(
                 new TreeMap<>(),
                 0,
                 0,
+                submission.request().replaces(),
+                null,
+                false,
                 RunStatus.Figures.NONE);
     }
 
@@ -100,14 +119,10 @@ record RunViews(
                 .orElse(stored);
     }
 
-    private @Nullable String waitingFor(Run.State state, Optional<SchedulerHost.Progress> progress) {
+    private @Nullable String waitingFor(Run run, Run.State state, Optional<SchedulerHost.Progress> progress) {
         return switch (state) {
             case QUEUED ->
-                services.majority().read(LedgerView::undecided).stream()
-                        .filter(Run::drawsNumbers)
-                        .findFirst()
-                        .map(first -> "run '" + first.key() + "', which is numbering")
-                        .orElse("its turn");
+                services.majority().read(view -> view.obstacleOf(run)).orElse("a plan for what is published now");
             case RUNNING ->
                 progress.map(known -> known.view().waitingFor())
                         .or(publisher::obstacle)

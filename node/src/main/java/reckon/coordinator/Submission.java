@@ -9,8 +9,11 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
+import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
 import reckon.planner.Planned;
 import reckon.warehouse.Warehouse;
@@ -22,15 +25,25 @@ import reckon.warehouse.Warehouse;
  */
 record Submission(String key, PipelineRequest request, Instant time, long deadlineMillis) {
     static Submission of(PipelineRequest request, Instant now) {
+        return new Submission(keyOf(request), request, now, millisOf(request.deadline()));
+    }
+
+    static String keyOf(PipelineRequest request) {
         String key = request.key();
         if (key == null) {
             throw new ReckonException(USAGE, "the request needs a `key`");
         }
         Warehouse.checkKey(key);
-        return new Submission(key, request, now, millisOf(request.deadline()));
+        return key;
     }
 
-    Command.Admit command(Planned planned) {
+    /** @param published what the plan has seen */
+    Command.Admit command(Planned planned, PublishedRuns published) {
+        RunProfile profile = profileOf(planned.plan());
+        // A night that reads its own earlier tables would list every night before it, and that for good.
+        List<String> covers = readsItsOwnTables(profile)
+                ? List.of()
+                : published.shownTo(profile).stream().map(Run::key).toList();
         return new Command.Admit(
                 key,
                 digest(planned.plan()),
@@ -38,7 +51,19 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
                 request.again(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                AdmittedPlan.of(request, planned).encode());
+                AdmittedPlan.of(request, planned, covers).encode(),
+                profile,
+                published.seenBy(profile));
+    }
+
+    private RunProfile profileOf(StagePlan plan) {
+        List<String> tables = plan.tables().stream().map(StagePlan.Table::name).toList();
+        return new RunProfile(true, tables, Planning.publishedPaths(plan.sources()), request.replaces());
+    }
+
+    private boolean readsItsOwnTables(RunProfile profile) {
+        return profile.paths().stream()
+                .anyMatch(path -> profile.tables().stream().anyMatch(table -> path.matches(key, table)));
     }
 
     /** What makes two submissions the same night. Ledgers and warehouses store it, so its recipe never changes. */

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.api.ClusterStatus;
 import reckon.api.Route;
 import reckon.api.RunStatus;
@@ -22,7 +24,7 @@ import reckon.api.RunStatus;
 /** The cluster's state for Prometheus. Every coordinator can be scraped; only the leader tells of the cluster. */
 public final class Metrics {
     private static final List<String> STATES = List.of("queued", "running", "committed", "published", "failed");
-    /** Each run is a set of time series, so only the latest have any. */
+    /** Each run is a set of time series, so only the latest and the unfinished have any. */
     private static final int LATEST_RUNS = 20;
 
     private final MetricSnapshots.Builder all = MetricSnapshots.builder();
@@ -70,8 +72,26 @@ public final class Metrics {
                 status.series().entrySet(),
                 Map.Entry::getKey,
                 Map.Entry::getValue);
-        List<RunStatus> latest =
-                status.runs().reversed().stream().limit(LATEST_RUNS).toList();
+        gauges(
+                "refused_timestamp_seconds",
+                "When a submission under this key was last turned away",
+                "key",
+                status.refusals().stream()
+                        .collect(Collectors.toMap(
+                                ClusterStatus.Refusal::key, ClusterStatus.Refusal::submitted, (_, later) -> later))
+                        .entrySet(),
+                Map.Entry::getKey,
+                refusal -> Instant.parse(refusal.getValue()).getEpochSecond());
+        List<RunStatus> latest = Stream.concat(
+                        status.runs().reversed().stream().limit(LATEST_RUNS),
+                        status.runs().stream().filter(run -> run.waitingFor() != null))
+                .distinct()
+                .toList();
+        runs(
+                "queued",
+                "1 if the run waits for its turn",
+                latest,
+                run -> run.state().equals("queued") ? 1 : 0);
         runs("progress", "From 0 to 1", latest, RunStatus::progress);
         runs("failed", "1 if the run failed", latest, run -> run.error() == null ? 0 : 1);
         runs(

@@ -10,6 +10,8 @@ export interface Run {
   submitted: string;
   deadline?: string;
   expected_finish?: string;
+  replaced_by?: string;
+  retired: boolean;
   seconds: number;
   rounds: number;
   input_files: number;
@@ -36,6 +38,7 @@ export interface Status {
   coordinators: { id: string; address: string; leader: boolean }[];
   workers: Worker[];
   runs: Run[];
+  refusals: { key: string; submitted: string; error: string }[];
   series: Record<string, number>;
 }
 

@@ -13,20 +13,42 @@ export function outlook(run) {
   return html("span", { class: spare < 0 ? "late" : "up" }, `${time(run.expected_finish)}, ${margin}`);
 }
 
+/** Why a published run is no longer under published/. @param {Run} run */
+export const afterlife = (run) => (run.retired ? "Retired" : run.replaced_by ? `Replaced by ${run.replaced_by}` : "");
+
+/** @type {(status: Status, shown: (text: string) => boolean) => HTMLElement | string} */
+function refusals(status, shown) {
+  const refused = status.refusals.filter(({ key }) => shown(`${key} refused`)).reverse();
+  if (refused.length === 0) return "";
+  return section(
+    "Refused submissions",
+    table(refused, {
+      Key: ({ key }) => key,
+      Submitted: ({ submitted }) => time(submitted),
+      Cause: ({ error }) => error,
+    }),
+  );
+}
+
 /** @type {Record<string, (status: Status, shown: (text: string) => boolean) => HTMLElement>} */
 export const lists = {
   runs: (status, shown) =>
-    section(
-      "Runs",
-      table(status.runs.filter((run) => shown(`${run.key} ${run.state}`)).reverse(), {
-        Key: (run) => html("a", { href: `#run/${encodeURIComponent(run.key)}` }, run.key),
-        State: (run) => badge(run.state),
-        Progress: (run) => html("progress", { value: run.progress }),
-        Submitted: (run) => time(run.submitted),
-        Time: (run) => seconds(run.seconds),
-        "Expected finish": outlook,
-        "Waiting for, or cause": (run) => run.error ?? run.waiting_for ?? "",
-      }),
+    html(
+      "div",
+      {},
+      section(
+        "Runs",
+        table(status.runs.filter((run) => shown(`${run.key} ${run.state}`)).reverse(), {
+          Key: (run) => html("a", { href: `#run/${encodeURIComponent(run.key)}` }, run.key),
+          State: (run) => badge(run.state),
+          Progress: (run) => html("progress", { value: run.progress }),
+          Submitted: (run) => time(run.submitted),
+          Time: (run) => seconds(run.seconds),
+          "Expected finish": outlook,
+          "Waiting for, or cause": (run) => run.error ?? run.waiting_for ?? afterlife(run),
+        }),
+      ),
+      refusals(status, shown),
     ),
   workers: (status, shown) =>
     section(

@@ -4,7 +4,7 @@
 import { badge, faint, html, section, table } from "./dom.js";
 import { bytes, count, millis, seconds, some } from "./format.js";
 import { graph } from "./graph.js";
-import { outlook } from "./lists.js";
+import { afterlife, outlook } from "./lists.js";
 import { timeline } from "./timeline.js";
 
 const MOST_INCIDENTS = 8;
@@ -22,7 +22,8 @@ function summary(run) {
     Shuffled: bytes(run.shuffled_bytes),
     Rounds: count(run.rounds),
   };
-  const standing = run.error ?? (run.output ? `Published at ${run.output}` : `Waiting for ${run.waiting_for}`);
+  const standing =
+    run.error ?? (afterlife(run) || (run.output ? `Published at ${run.output}` : `Waiting for ${run.waiting_for}`));
   return section(
     html("span", {}, `${run.key}: `, badge(run.state), " ", html("progress", { value: run.progress })),
     html("p", { class: run.error ? "failed" : "" }, standing),

@@ -82,7 +82,8 @@ final class SmallCluster implements AutoCloseable {
                         "auto",
                         null,
                         false,
-                        true),
+                        true,
+                        null),
                 _ -> {});
     }
 
