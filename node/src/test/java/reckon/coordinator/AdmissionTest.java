@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,28 +54,21 @@ class AdmissionTest {
             JsonNode first = api.answer("runs", run("first", ENDLESS, null));
             assertThat(first.path("state").asString("")).as("%s", first).isEqualTo("running");
             Map<String, String> second = run("second", UNBILLED, null);
-            assertThat(api.send("runs?wait=3&ticket=2", second).statusCode()).isEqualTo(202);
+            assertThat(api.answer("runs", second).path("state").asString("")).isEqualTo("queued");
 
             assertThat(api.answer("runs", run("first", ENDLESS, null)).path("run_id"))
                     .isEqualTo(first.path("run_id"));
             assertThat(api.error(run("first", UNBILLED, null))).contains("already has a run with other SQL");
-            assertThat(api.error(run("third", UNBILLED, Instant.now().plusSeconds(1))))
-                    .contains("not published in time");
+            Instant deadline = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+            api.answer("runs", run("third", UNBILLED.replace("range(3)", "range(4)"), deadline));
+            assertThat(api.answer("runs/third?wait=20", null).path("error").asString(""))
+                    .contains("The deadline " + deadline);
 
-            Map<String, String> fourth = run("fourth", UNBILLED, null);
-            assertThat(api.send("runs?wait=1&ticket=4", fourth).statusCode()).isEqualTo(202);
-            assertThat(api.answer("runs/fourth/cancel", Map.of()).path("error").asString(""))
+            assertThat(api.answer("runs/second/cancel", Map.of()).path("error").asString(""))
                     .isEqualTo("Cancelled");
-            assertThat(api.answer("runs?ticket=4", fourth).path("error").asString(""))
-                    .isEqualTo("Cancelled");
-            assertThat(api.answer("runs/second/cancel", Map.of()).path("state").asString(""))
-                    .isEqualTo("failed");
-            assertThat(api.answer("runs?ticket=2", second).path("error").asString(""))
-                    .isEqualTo("Cancelled");
-            assertThat(api.send("runs?wait=1", second).statusCode()).isEqualTo(202);
+            assertThat(api.answer("runs", second).path("state").asString("")).isEqualTo("queued");
 
             api.answer("runs/first/cancel", Map.of());
-            api.answer("runs", second);
             assertThat(api.answer("runs/second?wait=20", null).path("series"))
                     .hasToString("{\"INV\":{\"first\":1,\"last\":3,\"new\":true}}");
         }
