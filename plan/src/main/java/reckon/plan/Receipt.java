@@ -30,6 +30,10 @@ public record Receipt(
     }
 
     public Receipt retired() {
+        return with(Retention.RETIRED);
+    }
+
+    public Receipt with(Retention newRetention) {
         return new Receipt(
                 ledgerId,
                 logIndex,
@@ -42,7 +46,7 @@ public record Receipt(
                 seriesEnds,
                 summary,
                 profile,
-                Retention.RETIRED);
+                newRetention);
     }
 
     /** @param created whether the series did not exist before */

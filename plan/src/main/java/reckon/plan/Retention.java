@@ -6,5 +6,7 @@ public enum Retention {
     /** No run that starts from now on sees it. Its files stay for those that are reading them. */
     RETIRING,
     /** Only its record is left, so its key and numbers stay used. */
-    RETIRED
+    RETIRED,
+    /** It was committed but never visible, and an operator gave it up. It billed nothing, and its numbers stay used. */
+    VOID
 }

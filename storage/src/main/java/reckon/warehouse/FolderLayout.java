@@ -20,6 +20,10 @@ record FolderLayout(Path warehouse) {
         return staging().resolve(Names.encode(runId));
     }
 
+    Path records() {
+        return warehouse.resolve(Records.FOLDER);
+    }
+
     Path run(String key) {
         return warehouse.resolve(Names.encode(key));
     }

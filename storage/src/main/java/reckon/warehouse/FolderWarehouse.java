@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -12,9 +13,11 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 
@@ -23,6 +26,8 @@ import reckon.plan.TaskReport.OutputFile;
  * that has contents fails, so of several publishers exactly one wins, and the others find the same run there.
  */
 final class FolderWarehouse implements Warehouse {
+    private static final int FILES_A_THREAD = 64;
+
     private final FolderLayout layout;
     private final Disk disk;
 
@@ -97,8 +102,7 @@ final class FolderWarehouse implements Warehouse {
                 disk.createFolder(draft.resolve(table));
             }
             String name = names.get(linked.size());
-            // By name alone, so that a warehouse can be moved with its staging between commit and publication.
-            Path source = staged.resolve(Path.of(file.location()).getFileName());
+            Path source = sourceOf(staged, file);
             if (Files.size(source) != file.bytes()) {
                 throw new IOException(source + " no longer has " + file.bytes() + " bytes");
             }
@@ -112,6 +116,71 @@ final class FolderWarehouse implements Warehouse {
             disk.sync(draft.resolve(table));
         }
         disk.sync(draft);
+    }
+
+    /** By name alone, so that a warehouse can be moved with its staging between commit and publication. */
+    private static Path sourceOf(Path staged, OutputFile file) {
+        return staged.resolve(Path.of(file.location()).getFileName());
+    }
+
+    @Override
+    public List<OutputFile> missing(String runId, List<OutputFile> files) {
+        List<List<OutputFile>> batches =
+                files.stream().gather(Gatherers.windowFixed(FILES_A_THREAD)).toList();
+        return Requests.forEach(batches, batch -> missingOf(runId, batch)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<OutputFile> missingOf(String runId, List<OutputFile> files) {
+        try {
+            Path staged = layout.staging(runId);
+            List<OutputFile> missing = new ArrayList<>();
+            for (OutputFile file : files) {
+                if (!hasSize(sourceOf(staged, file), file.bytes())) {
+                    missing.add(file);
+                }
+            }
+            return missing;
+        } catch (IOException e) {
+            throw ReckonException.of("examine the staged files of " + layout.warehouse(), e);
+        }
+    }
+
+    private static boolean hasSize(Path file, long bytes) throws IOException {
+        try {
+            return Files.size(file) == bytes;
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+    }
+
+    /** The run's folder leaves by one rename, so that readers lose all of its tables at once. */
+    @Override
+    public void retire(Receipt receipt) {
+        new Tombstones(records()).add(receipt);
+        Path place = layout.run(receipt.key());
+        try {
+            Path staged = layout.staging(receipt.runId());
+            if (Files.isDirectory(place)
+                    && read(place, false)
+                            .map(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                            // Without its manifest a void run's place is someone else's, and a published run's is its
+                            // own.
+                            .orElse(receipt.retention() != Retention.VOID)) {
+                disk.createFolders(staged);
+                disk.rename(place, staged.resolve("retired-" + Names.unique()));
+                disk.sync(layout.warehouse());
+            }
+            disk.deleteTree(staged);
+        } catch (IOException e) {
+            throw ReckonException.of("delete " + place, e);
+        }
+    }
+
+    @Override
+    public Records records() {
+        return new FolderRecords(layout, disk);
     }
 
     @Override
@@ -149,6 +218,8 @@ final class FolderWarehouse implements Warehouse {
                     read(child, false).ifPresent(manifest -> receipts.add(manifest.receipt()));
                 }
             }
+            // After the runs, since a tombstone is written before its run goes.
+            receipts.addAll(new Tombstones(records()).receipts());
             return receipts;
         } catch (IOException e) {
             throw ReckonException.of("list " + layout.warehouse(), e);
@@ -171,26 +242,37 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public void checkWritable() {
         try {
-            disk.createFolders(layout.warehouse());
-            Path staging = layout.staging();
-            disk.createFolders(staging);
-            if (!Files.getAttribute(staging, "unix:dev").equals(Files.getAttribute(layout.warehouse(), "unix:dev"))) {
-                throw new IOException(staging + " is on another file system. Use a folder below the mount point.");
-            }
-            if (!Files.isWritable(layout.warehouse())) {
-                throw new IOException("permission denied");
-            }
-            Path probe = staging.resolve("probe-" + Names.unique());
-            disk.createFolder(probe);
+            disk.createFolders(layout.records());
+            disk.createFolders(layout.staging());
+            String name = "probe-" + Names.unique();
+            Path probe = layout.staging().resolve(name);
             try {
-                disk.write(probe.resolve("file"), new byte[1]);
-                disk.link(probe.resolve("link"), probe.resolve("file"));
+                disk.write(probe, new byte[1]);
+                checkLink(layout.records().resolve(name), probe);
             } finally {
                 disk.deleteTree(probe);
             }
         } catch (IOException e) {
             throw ReckonException.of("write to the warehouse " + layout.warehouse(), e);
         }
+    }
+
+    /** Device numbers would not tell: two mounts of one file system share theirs, and no link or rename crosses. */
+    private void checkLink(Path link, Path probe) throws IOException {
+        try {
+            disk.link(link, probe);
+        } catch (FileSystemException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    ("Cannot link a file from %s into %s (%s). Both must be on one mount that has hard links, so use a"
+                                    + " folder below the mount point as the warehouse.")
+                            .formatted(
+                                    layout.staging(),
+                                    layout.warehouse(),
+                                    Objects.toString(e.getReason(), e.toString())),
+                    e);
+        }
+        disk.deleteTree(link);
     }
 
     private static Optional<Manifest> read(Path run, boolean withFiles) throws IOException {

@@ -41,7 +41,7 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
         }
     }
 
-    private static <T> T field(JsonParser parser, String name, Class<T> type, String location) {
+    static <T> T field(JsonParser parser, String name, Class<T> type, String location) {
         if (!name.equals(parser.nextName())) {
             throw new ReckonException(ReckonException.Kind.DATA, location + " is damaged: it lacks '" + name + "'");
         }

@@ -24,6 +24,11 @@ record S3Layout(S3Address warehouse) {
         return data().resolve(Names.encode(runId));
     }
 
+    /** Beside the runs' files, so that a listing of the warehouse shows nothing but manifests. */
+    S3Address records() {
+        return data().resolve(Records.FOLDER);
+    }
+
     S3Address manifest(String key) {
         return warehouse.resolve(Names.encode(key) + "/" + Manifest.FILE_NAME);
     }

@@ -9,10 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
@@ -20,7 +23,7 @@ import reckon.s3.S3Store;
 
 /** A run becomes visible by one object, its manifest, which is written only if its key has none. */
 final class S3Warehouse implements Warehouse {
-    private static final int PARALLEL_REQUESTS = 16;
+    private static final Logger LOG = LoggerFactory.getLogger(S3Warehouse.class);
 
     private final S3Store store;
     private final S3Layout layout;
@@ -52,6 +55,34 @@ final class S3Warehouse implements Warehouse {
     }
 
     @Override
+    public List<OutputFile> missing(String runId, List<OutputFile> files) {
+        return S3Confirmation.missing(store, layout.data(runId), files);
+    }
+
+    /** The manifest goes first, so that no reader follows it to a part of the run. */
+    @Override
+    public void retire(Receipt receipt) {
+        new Tombstones(records()).add(receipt);
+        S3Address address = layout.manifest(receipt.key());
+        if (read(address, false)
+                .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                .isPresent()) {
+            store.delete(address);
+        }
+        // What is left of a void run is waste like any other, and a store that keeps it must not hold the run up.
+        if (receipt.retention() == Retention.VOID) {
+            tidy(receipt.runId(), List.of());
+        } else {
+            deleteAllBut(receipt.runId(), List.of());
+        }
+    }
+
+    @Override
+    public Records records() {
+        return new S3Records(store, layout.records());
+    }
+
+    @Override
     public String locationOf(String key) {
         return layout.manifest(key).toString();
     }
@@ -64,11 +95,14 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public List<Receipt> receipts() {
-        return store.listFolders(layout.warehouse()).stream()
-                .map(run -> layout.warehouse().resolve(run + "/" + Manifest.FILE_NAME))
-                .gather(Gatherers.mapConcurrent(PARALLEL_REQUESTS, address -> read(address, false)))
+        Stream<Receipt> visible = Requests.forEach(
+                        store.listFolders(layout.warehouse()),
+                        run -> read(layout.warehouse().resolve(run + "/" + Manifest.FILE_NAME), false))
+                .stream()
                 .flatMap(Optional::stream)
-                .map(Manifest::receipt)
+                .map(Manifest::receipt);
+        // After the runs, since a tombstone is written before its run goes.
+        return Stream.concat(visible, new Tombstones(records()).receipts().stream())
                 .toList();
     }
 
@@ -76,6 +110,7 @@ final class S3Warehouse implements Warehouse {
     @Override
     public void collect(Function<String, RunFate> fateOfRunId) {
         List<String> ended = store.listFolders(layout.data()).stream()
+                .filter(runId -> !runId.equals(Records.FOLDER))
                 .filter(runId -> !tidiedRunIds.contains(runId) && fateOfRunId.apply(runId) != RunFate.OPEN)
                 .toList();
         if (ended.isEmpty()) {
@@ -86,13 +121,26 @@ final class S3Warehouse implements Warehouse {
         for (String runId : ended) {
             String key = keysByRunId.get(runId);
             if (key != null) {
-                find(key).ifPresent(run -> deleteAllBut(runId, run.files()));
+                find(key).ifPresent(run -> tidy(runId, run.files()));
                 tidiedRunIds.add(runId);
             } else if (fateOfRunId.apply(runId) == RunFate.FAILED) {
-                deleteAllBut(runId, List.of());
+                tidy(runId, List.of());
             } else {
                 tidiedRunIds.add(runId);
             }
+        }
+    }
+
+    /** Nobody reads waste, so a store that forbids deletion only keeps more than it needs. */
+    private void tidy(String runId, List<OutputFile> kept) {
+        try {
+            deleteAllBut(runId, kept);
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            LOG.warn("Unused files stay in {}: {}", layout.data(runId), e.getMessage());
+            tidiedRunIds.add(runId);
         }
     }
 
@@ -100,14 +148,14 @@ final class S3Warehouse implements Warehouse {
         // By name alone, so that a warehouse that was copied to another bucket keeps its files.
         Set<String> names = kept.stream().map(file -> nameOf(file.location())).collect(toSet());
         S3Address folder = layout.data(runId);
-        var _ = store.list(folder.bucket(), folder.folderPrefix()).stream()
+        List<S3Address> waste = store.list(folder.bucket(), folder.folderPrefix()).stream()
                 .map(S3Store.Listed::address)
                 .filter(object -> !names.contains(nameOf(object.key())))
-                .gather(Gatherers.mapConcurrent(PARALLEL_REQUESTS, object -> {
-                    store.delete(object);
-                    return object;
-                }))
                 .toList();
+        var _ = Requests.forEach(waste, object -> {
+            store.delete(object);
+            return object;
+        });
     }
 
     private static String nameOf(String location) {
@@ -116,9 +164,8 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public void checkWritable() {
-        S3Address probe = layout.data().resolve("probe-" + Names.unique());
-        store.create(probe, new byte[1]);
-        store.delete(probe);
+        // One name for all, since the store may forbid deletion. The answer that it exists shows the permission too.
+        var _ = records().create("probe", new byte[1]);
     }
 
     private Optional<Manifest> read(S3Address address, boolean withFiles) {

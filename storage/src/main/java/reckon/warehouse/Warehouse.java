@@ -26,7 +26,13 @@ public interface Warehouse {
      * @param location its folder, or its manifest on an object store
      * @param files at the places where readers find them
      */
-    record Published(String location, Receipt receipt, List<OutputFile> files) {}
+    record Published(String location, Receipt receipt, List<OutputFile> files) {
+        /** For each file, the path that it has in a folder: {@code run/table/part-00000.parquet}. */
+        public List<String> paths() {
+            String run = Names.encode(receipt.key()) + "/";
+            return Names.ofParts(files).stream().map(run::concat).toList();
+        }
+    }
 
     /** @param address a folder or an {@code s3://} address */
     static Warehouse open(String address) {
@@ -57,15 +63,23 @@ public interface Warehouse {
     /** Refuses a key whose place holds anything but its own run, for a new run could commit but never be seen. */
     void checkPlaceOf(String key);
 
-    /** Makes a committed run visible, whole and durably, unless it already is. */
+    /** Those of a run's staged files that are not there with their size. */
+    List<OutputFile> missing(String runId, List<OutputFile> files);
+
+    /** Makes a committed run visible, whole and durably, unless it already is. The {@link Logbook} must have it first. */
     void publish(Publication publication);
+
+    /** Records a run as retired or void, as its receipt says, and then deletes whatever is left of its files. */
+    void retire(Receipt receipt);
+
+    Records records();
 
     /** Where a key's run is or will be. It does no I/O. */
     String locationOf(String key);
 
     Optional<Published> find(String key);
 
-    /** Of every visible run. */
+    /** Of every run that is visible, retired or void. One that is being deleted can have two. */
     List<Receipt> receipts();
 
     /** Every visible file, by the path that it has in a folder: {@code run/table/part-00000.parquet}. */

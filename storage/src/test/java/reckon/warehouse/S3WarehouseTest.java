@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Publication;
 import reckon.plan.RunFate;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.FaultyProxy;
 import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
@@ -55,6 +59,8 @@ class S3WarehouseTest extends WarehouseContract {
     @Override
     List<String> staged() {
         return store.list(layout.data().bucket(), layout.data().folderPrefix()).stream()
+                .filter(object ->
+                        !object.address().key().startsWith(layout.records().key()))
                 .map(object -> read(object.address().toString()))
                 .sorted()
                 .toList();
@@ -108,6 +114,65 @@ class S3WarehouseTest extends WarehouseContract {
         stageRun("run-1", "night");
         warehouse().collect(_ -> RunFate.PUBLISHED);
         assertThat(staged()).isEqualTo(stagedForGood());
+    }
+
+    @Test
+    void storeThatForbidsDeletionTakesRunsAndIsAskedToDeleteOnlyOnce() throws IOException {
+        String bucket = layout.warehouse().bucket();
+        store.call(
+                "set a policy",
+                client -> client.putBucketPolicy(it -> it.bucket(bucket).policy("""
+                {"Version": "2012-10-17", "Statement": [
+                  {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::%1$s"},
+                  {"Effect": "Allow", "Principal": "*", "Action": ["s3:GetObject", "s3:PutObject"],
+                   "Resource": "arn:aws:s3:::%1$s/*"}]}
+                """.formatted(bucket))));
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), _ -> Fault.NONE)) {
+            Warehouse limited = new S3Warehouse(
+                    new S3Store(new S3Settings(
+                            List.of(proxy.endpoint()), "us-east-1", "", "", "", false, S3Settings.DEFAULT_TIMEOUT)),
+                    layout);
+            limited.checkWritable();
+            limited.checkWritable();
+            takeOver(new Logbook(limited), "ledger");
+            stage(staging("run-0"), "lines", "failed");
+            limited.publish(stageRun("run-1", "night"));
+            Map<String, RunFate> fates = Map.of("run-0", RunFate.FAILED, "run-1", RunFate.PUBLISHED);
+            limited.collect(fates::get);
+            assertThat(visible()).isEqualTo(WHOLE);
+            assertThat(staged()).contains("failed");
+
+            int before = proxy.requests.get();
+            limited.collect(fates::get);
+            assertThat(proxy.requests).hasValue(before + 1);
+        }
+    }
+
+    @Test
+    void confirmationTakesOneListingForHundredsOfFiles() throws IOException {
+        List<OutputFile> files =
+                Requests.forEach(IntStream.range(0, 900).boxed().toList(), number -> {
+                    S3Address object = layout.data("run-1").resolve("t" + number % 3 + "/" + number + ".parquet");
+                    store.put(object, new byte[2]);
+                    return new OutputFile("t", object.toString(), 1, 2);
+                });
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), _ -> Fault.NONE)) {
+            S3Store counted = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+            assertThat(new S3Warehouse(counted, layout).missing("run-1", files)).isEmpty();
+            assertThat(proxy.requests).hasValue(3);
+        }
+    }
+
+    @Test
+    void entryWhoseAnswerWasLostIsStillItsWritersOwn() throws IOException {
+        Logbook.Entry last = takeOver(new Logbook(warehouse()), "ledger");
+        // Two looks, and then the write.
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 2 ? Fault.LOSE_ANSWER : Fault.NONE)) {
+            S3Store faulty = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+            assertThat(new Logbook(new S3Warehouse(faulty, layout)).append(last, new TreeMap<>(), null))
+                    .isPresent()
+                    .isEqualTo(new Logbook(warehouse()).last());
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
@@ -16,6 +17,7 @@ import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
 
 /** What every kind of warehouse promises. */
 abstract class WarehouseContract {
@@ -49,6 +51,90 @@ abstract class WarehouseContract {
         assertThat(warehouse().receipts()).containsExactly(run.receipt());
         assertThat(warehouse().find("night").orElseThrow().location())
                 .isEqualTo(warehouse().locationOf("night"));
+    }
+
+    @Test
+    void confirmationNamesEveryFileThatIsAbsentOrHasAnotherSize() throws IOException {
+        List<OutputFile> files = new ArrayList<>(stageRun("run-1", "night").files());
+        assertThat(warehouse().missing("run-1", files)).isEmpty();
+
+        OutputFile first = files.getFirst();
+        OutputFile longer = new OutputFile(first.table(), first.location(), 1, first.bytes() + 1);
+        OutputFile absent = new OutputFile(first.table(), first.location() + "x", 1, first.bytes());
+        files.addAll(List.of(longer, absent));
+        assertThat(warehouse().missing("run-1", files)).containsExactly(longer, absent);
+    }
+
+    @Test
+    void retiredRunLeavesItsReceiptAndNoFile() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().publish(run);
+        Receipt retired = run.receipt().with(Retention.RETIRED);
+        Receipt deletedByHand = receipt("run-0", "gone").with(Retention.RETIRED);
+        List.of(retired, retired, deletedByHand).forEach(warehouse()::retire);
+
+        assertThat(warehouse().receipts()).containsExactlyInAnyOrder(retired, deletedByHand);
+        assertThat(warehouse().find("night")).isEmpty();
+        assertThat(staged()).isEmpty();
+    }
+
+    @Test
+    void oldLedgerCanAppendNothingAfterATakeover() throws IOException {
+        Logbook old = new Logbook(warehouse());
+        Logbook.Entry first = takeOver(old, "old");
+        Logbook.Entry second = takeOver(new Logbook(warehouse()), "new");
+
+        assertThat(second.mark()).isEqualTo(new WarehouseMark(first.mark().warehouseId(), 2, 2));
+        assertThat(old.append(first, new TreeMap<>(), stageRun("run-1", "night")))
+                .isEmpty();
+        assertThat(old.last()).contains(second);
+        assertThat(visible()).isEmpty();
+    }
+
+    @Test
+    void takeoverFinishesTheRunOfALeaderThatWasPausedAfterItsEntry() throws IOException {
+        Logbook old = new Logbook(warehouse());
+        Publication run = stageRun("run-1", "night");
+        Logbook.Entry paused = old.append(takeOver(old, "old"), run.receipt().seriesEnds(), run)
+                .orElseThrow();
+        assertThat(visible()).isEmpty();
+
+        assertThat(takeOver(new Logbook(warehouse()), "new").series()).containsEntry("INV", 41L);
+        assertThat(visible()).isEqualTo(WHOLE);
+        old.finish(paused, run);
+        assertThat(warehouse().receipts()).containsExactly(run.receipt());
+    }
+
+    @Test
+    void ofARaceBetweenAPublicationAndATakeoverOneWins() throws IOException {
+        for (int round = 0; round < 10; round++) {
+            Logbook old = new Logbook(warehouse());
+            Logbook.Entry last = takeOver(old, "old");
+            Publication run = stageRun("run-" + round, "night-" + round);
+            var publication = CompletableFuture.supplyAsync(() -> old.append(last, new TreeMap<>(), run));
+            var takeover = new Logbook(warehouse()).takeOver(last, null, "new", new TreeMap<>());
+            assertThat(publication.join().isPresent()).isNotEqualTo(takeover.isPresent());
+        }
+    }
+
+    @Test
+    void voidRunIsNotFinishedByALaterLedgerAndKeepsItsNumbers() throws IOException {
+        Logbook old = new Logbook(warehouse());
+        Publication run = stageRun("run-1", "night");
+        Receipt given = run.receipt().with(Retention.VOID);
+        Logbook.Entry stuck =
+                old.append(takeOver(old, "old"), given.seriesEnds(), run).orElseThrow();
+        assertThat(old.append(stuck, new TreeMap<>(), new Publication(given, List.of())))
+                .isPresent();
+
+        assertThat(takeOver(new Logbook(warehouse()), "new").series()).isEqualTo(given.seriesEnds());
+        assertThat(warehouse().receipts()).containsExactly(given);
+        assertThat(visible()).isEmpty();
+    }
+
+    static Logbook.Entry takeOver(Logbook logbook, String ledgerId) {
+        return logbook.takeOver(logbook.last().orElse(null), null, ledgerId, new TreeMap<>())
+                .orElseThrow();
     }
 
     @Test
@@ -129,8 +215,13 @@ abstract class WarehouseContract {
 
     Map<String, String> visible() throws IOException {
         Map<String, String> contents = new TreeMap<>();
-        for (Map.Entry<String, OutputFile> file : warehouse().files().entrySet()) {
-            contents.put(file.getKey(), read(file.getValue().location()));
+        for (Receipt receipt : warehouse().receipts()) {
+            for (Warehouse.Published run :
+                    warehouse().find(receipt.key()).stream().toList()) {
+                for (int i = 0; i < run.files().size(); i++) {
+                    contents.put(run.paths().get(i), read(run.files().get(i).location()));
+                }
+            }
         }
         return contents;
     }

@@ -44,7 +44,7 @@ interface Shelves {
         public Optional<SortedMap<String, SortedMap<String, Long>>> look() {
             SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>();
             for (Path run : entriesOf(folder)) {
-                if (Files.isDirectory(run)) {
+                if (Files.isDirectory(run) && !run.endsWith(".reckon")) {
                     SortedMap<String, Long> files = new TreeMap<>();
                     for (Path table : entriesOf(run)) {
                         entriesOf(table).forEach(file -> files.put(nameOf(file.toString()), checksum(file)));

@@ -1,0 +1,76 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import reckon.plan.ReckonException;
+import reckon.s3.S3Store;
+
+/** A record is written in staging and linked into place. A link, unlike a rename, fails if the name is taken. */
+record FolderRecords(FolderLayout layout, Disk disk) implements Records {
+    @Override
+    public boolean create(String name, byte[] bytes) {
+        Path target = layout.records().resolve(name);
+        try {
+            disk.createFolders(layout.records());
+            disk.createFolders(layout.staging());
+            Path draft = layout.staging().resolve("record-" + Names.unique());
+            try {
+                disk.write(draft, bytes);
+                disk.sync(draft);
+                return link(target, draft);
+            } finally {
+                disk.deleteTree(draft);
+            }
+        } catch (IOException e) {
+            throw ReckonException.of("write " + target, e);
+        }
+    }
+
+    private boolean link(Path target, Path draft) throws IOException {
+        boolean linked = true;
+        try {
+            disk.link(target, draft);
+        } catch (FileAlreadyExistsException e) {
+            linked = false;
+        }
+        // Also when another writer linked it: that one may have died before it synced.
+        disk.sync(layout.records());
+        disk.sync(layout.warehouse());
+        return linked;
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return parse(name, _ -> true).isPresent();
+    }
+
+    @Override
+    public <T> Optional<T> parse(String name, S3Store.Parser<T> parser) {
+        Path file = layout.records().resolve(name);
+        try (InputStream in = Files.newInputStream(file)) {
+            return Optional.of(parser.parse(in));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw ReckonException.of("read " + file, e);
+        }
+    }
+
+    @Override
+    public List<String> names(String prefix) {
+        try {
+            return disk.list(layout.records()).stream()
+                    .map(file -> String.valueOf(file.getFileName()))
+                    .filter(name -> name.startsWith(prefix))
+                    .toList();
+        } catch (IOException e) {
+            throw ReckonException.of("list " + layout.records(), e);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package reckon.warehouse;
+
+import java.util.List;
+import java.util.Optional;
+import reckon.s3.S3Store;
+
+/** The files that a warehouse keeps besides its runs. Each is written once, and appears whole and durably. */
+public interface Records {
+    /** No key's folder starts with a dot, and most globs leave such names out. */
+    String FOLDER = ".reckon";
+
+    /** Returns false if the name is taken, which may be the work of this call's own first try. */
+    boolean create(String name, byte[] bytes);
+
+    boolean exists(String name);
+
+    /** The parser need not read to the end. */
+    <T> Optional<T> parse(String name, S3Store.Parser<T> parser);
+
+    /** Sorted. */
+    List<String> names(String prefix);
+}

@@ -1,0 +1,17 @@
+package reckon.warehouse;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+
+/** Asks a store, or a file system on the network, several things at once. */
+final class Requests {
+    private static final int AT_ONCE = 16;
+
+    private Requests() {}
+
+    /** The answers are in the order of the items. */
+    static <T, R> List<R> forEach(List<T> items, Function<T, R> request) {
+        return items.stream().gather(Gatherers.mapConcurrent(AT_ONCE, request)).toList();
+    }
+}

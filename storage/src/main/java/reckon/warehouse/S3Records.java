@@ -1,0 +1,33 @@
+package reckon.warehouse;
+
+import java.util.List;
+import java.util.Optional;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+
+/** A record is an object that is written on the condition that there is none. */
+record S3Records(S3Store store, S3Address folder) implements Records {
+    @Override
+    public boolean create(String name, byte[] bytes) {
+        return store.create(folder.resolve(name), bytes);
+    }
+
+    @Override
+    public boolean exists(String name) {
+        return store.head(folder.resolve(name)).isPresent();
+    }
+
+    @Override
+    public <T> Optional<T> parse(String name, S3Store.Parser<T> parser) {
+        return store.parse(folder.resolve(name), parser);
+    }
+
+    @Override
+    public List<String> names(String prefix) {
+        return store.list(folder.bucket(), folder.resolve(prefix).key()).stream()
+                .map(object ->
+                        object.address().key().substring(folder.folderPrefix().length()))
+                .sorted()
+                .toList();
+    }
+}
