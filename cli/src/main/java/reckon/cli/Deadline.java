@@ -7,6 +7,8 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reckon.plan.ReckonException;
@@ -16,6 +18,19 @@ final class Deadline {
     private static final Pattern SPAN = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]+)?)(ms|s|m|min|h|)");
 
     private Deadline() {}
+
+    /** Says which instant was taken, since a time of day that has just passed means tomorrow. */
+    static String describe(Instant deadline, ZonedDateTime now) {
+        ZonedDateTime local = deadline.atZone(now.getZone());
+        Duration left = Duration.between(now, local);
+        String when = left.isNegative()
+                ? "which has passed"
+                : String.format(
+                        Locale.ROOT, "in %d h %d min %d s", left.toHours(), left.toMinutesPart(), left.toSecondsPart());
+        boolean tomorrow = local.toLocalDate().equals(now.toLocalDate().plusDays(1));
+        return "The deadline is " + local.truncatedTo(ChronoUnit.SECONDS).toOffsetDateTime() + " (" + now.getZone()
+                + "), " + (tomorrow ? "tomorrow, " : "") + when + ".";
+    }
 
     /** A span from now, the next such time of day, or a date and time, in the zone of {@code now} unless it has one. */
     static Instant parse(String text, ZonedDateTime now) {

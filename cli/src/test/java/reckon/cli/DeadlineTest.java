@@ -28,6 +28,12 @@ class DeadlineTest {
     }
 
     @Test
+    void aTimeOfDayThatHasJustPassedIsSaidToBeTomorrow() {
+        assertThat(Deadline.describe(Deadline.parse("22:55", NOW), NOW))
+                .isEqualTo("The deadline is 2027-01-05T22:55+01:00 (Europe/Berlin), tomorrow, in 23 h 55 min 0 s.");
+    }
+
+    @Test
     void refusesWithExamples() {
         assertThatThrownBy(() -> Deadline.parse("soon", NOW))
                 .hasMessageContaining("'soon'")

@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
+import org.slf4j.LoggerFactory;
 import reckon.ledger.Replica;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
@@ -61,6 +63,24 @@ final class MemberFolder {
         Files.move(log(), aside, StandardCopyOption.ATOMIC_MOVE);
         sync(directory);
         return aside;
+    }
+
+    /** Keeps damaged segments for the operator. The last goes first, so that a crash meanwhile leaves no gap. */
+    void setAside(List<Path> segments) throws IOException {
+        if (segments.isEmpty()) {
+            return;
+        }
+        write(new Label(Replica.FORMAT.version(), id, false));
+        Path aside = Files.createDirectories(directory.resolve("damaged-" + System.currentTimeMillis()));
+        for (Path segment : segments.reversed()) {
+            Files.move(segment, aside.resolve(segment.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            sync(Objects.requireNonNull(segment.getParent()));
+        }
+        LoggerFactory.getLogger(MemberFolder.class)
+                .warn(
+                        "The log is damaged. From {} on it is now in {}",
+                        segments.getFirst().getFileName(),
+                        aside);
     }
 
     private Path labelFile() {

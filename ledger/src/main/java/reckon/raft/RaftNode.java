@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -59,8 +60,9 @@ final class RaftNode implements AutoCloseable {
         MemberFolder folder = new MemberFolder(config);
         self = config.self();
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
-        founder = folder.open().founder();
-        machine = new LedgerMachine(observer);
+        folder.open();
+        machine = new LedgerMachine(observer, storage -> folder.setAside(DamagedLog.segmentsToDrop(storage)));
+        RaftProperties properties = RatisSettings.of(self, folder.log());
         Parameters parameters = new Parameters();
         parameters.put(GatedRpcType.GATE_PARAMETER, gate, Gate.class);
         GrpcConfigKeys.TLS.setConf(parameters, tls.forLibrary());
@@ -70,14 +72,18 @@ final class RaftNode implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(self.id()))
                 .setGroup(RaftGroup.valueOf(
                         GROUP, config.members().stream().map(Member::peer).toList()))
-                .setStateMachine(machine)
-                .setProperties(RatisSettings.of(self, folder.log()))
+                .setStateMachineRegistry(_ -> {
+                    RatisSettings.forGroup(properties);
+                    return machine;
+                })
+                .setProperties(properties)
                 .setParameters(parameters)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
             server.start();
             division = server.getDivision(GROUP);
+            founder = folder.open().founder();
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException(rootOf(e).toString(), e);

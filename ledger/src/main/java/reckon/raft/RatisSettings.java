@@ -21,6 +21,10 @@ final class RatisSettings {
 
     static final int CALM_LONGEST_TIMEOUT_MILLIS = ELECTION_TIMEOUT_MILLIS * 8 / 5;
 
+    static final SizeInBytes LARGEST_ENTRY = SizeInBytes.valueOf("2MB");
+
+    private static final TimeDuration NEVER = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+
     private RatisSettings() {}
 
     static RaftProperties of(Member self, Path log) {
@@ -42,23 +46,29 @@ final class RatisSettings {
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(CALM_LONGEST_TIMEOUT_MILLIS));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
-        // A leader that stepped down would not stand for 10 s, even if it alone has the entries needed to win.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
+        // The server takes this for the pause that deposes a leader. Only the election timeout is to decide that.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, NEVER);
         // A member that returns would wait up to 5 s for the leader's next try.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
         // A pause of a minute would close the server.
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        RaftServerConfigKeys.setCloseThreshold(properties, NEVER);
         RaftServerConfigKeys.setStagingTimeout(properties, millis(20_000));
+    }
+
+    /** For when the server has read its settings, and its one group has not: they give this one different meanings. */
+    static void forGroup(RaftProperties properties) {
+        // A leader that stepped down would not stand for 10 s, even if it alone has the entries needed to win.
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
     }
 
     private static void storage(RaftProperties properties, Path log) {
         RaftServerConfigKeys.setStorageDir(properties, List.of(log.toFile()));
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
-        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
-        // A tail torn by a power loss was never acknowledged. Any other damage makes an old disk, which the gate meets.
+        // A tail torn by a power loss was never acknowledged. DamagedLog sees to any other damage.
         RaftServerConfigKeys.Log.setCorruptionPolicy(
                 properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);

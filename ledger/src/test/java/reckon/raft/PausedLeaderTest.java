@@ -22,7 +22,7 @@ class PausedLeaderTest {
     void wokenLeaderCannotConfirmAStaleReadAndFollowsTheNewOne(@TempDir Path root) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).found()) {
             cluster.stop("c0");
-            Process process = startAsProcess(cluster.config("c0"));
+            Process process = startAsProcess(cluster.config("c0"), 250);
             try {
                 cluster.await("c0 to join", () -> hasSaid("NoOp"));
                 makeLeader(cluster);
@@ -38,6 +38,31 @@ class PausedLeaderTest {
                 assertThat(said).noneMatch(line -> line.startsWith("outcome Applied"));
                 cluster.await("it to follow", () -> hasSaid("follows") && hasSaid("while-paused"));
                 assertThat(said).noneMatch(line -> line.contains("server stopped"));
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void leaderThatStallsForLessThanItsElectionTimeoutStays(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            ReplicatedLedger.init(cluster.config("c0"));
+            Process process = startAsProcess(cluster.config("c0"), 2_000);
+            try {
+                cluster.await("c0 to lead", () -> hasSaid("leads"));
+                said.clear();
+                signal(process, "STOP");
+                Thread.sleep(1_700);
+                signal(process, "CONT");
+                // The library looks for a pause twice a second.
+                Thread.sleep(1_000);
+                process.outputWriter().append("\n").flush();
+
+                cluster.await("its no-op", () -> hasSaid("outcome"));
+                assertThat(said)
+                        .anyMatch(line -> line.startsWith("outcome Applied"))
+                        .noneMatch(line -> line.equals("follows"));
             } finally {
                 process.destroyForcibly().waitFor();
             }
@@ -63,10 +88,11 @@ class PausedLeaderTest {
         return said.stream().anyMatch(line -> line.contains(text));
     }
 
-    private Process startAsProcess(LedgerConfig config) throws Exception {
+    private Process startAsProcess(LedgerConfig config, int shortestTimeoutMillis) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Xmx256m",
+                "-Dreckon.electionTimeoutMillis=" + shortestTimeoutMillis,
                 "-XX:TieredStopAtLevel=1",
                 "-Dorg.slf4j.simpleLogger.log.reckon=warn",
                 "-cp",

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.raft.TestCluster.TIMEOUT;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -162,6 +164,61 @@ class ReplicatedLedgerTest {
                 cluster.assertSeriesEverywhere(Map.of("INV", 1L));
                 cluster.stop("c0");
             }
+        }
+    }
+
+    @Test
+    void memberWithADamagedOrMissingClosedSegmentCatchesUpAsAnOldDisk() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            Map<String, Long> series = new TreeMap<>();
+            // Each term closes a segment.
+            for (long term = 0;
+                    closedSegments(cluster, "c0").isEmpty()
+                            || closedSegments(cluster, "c1").size() < 3;
+                    term++) {
+                series.put("S" + term, term);
+                cluster.commit(new Command.StartSeries("S" + term, term));
+                cluster.assertSeriesEverywhere(series);
+                cluster.leader().handOver().exceptionally(_ -> null).join();
+                cluster.awaitVoting();
+            }
+            cluster.assertSeriesEverywhere(series);
+
+            crash(cluster, "c0");
+            damageMiddleOf(closedSegments(cluster, "c0").getFirst());
+            cluster.start("c0");
+            cluster.awaitVoting();
+            crash(cluster, "c1");
+            Files.delete(closedSegments(cluster, "c1").get(1));
+            cluster.start("c1");
+            cluster.awaitVoting();
+
+            cluster.assertSeriesEverywhere(series);
+            assertThat(cluster.folder("c0")).isDirectoryContaining("glob:**/damaged-*");
+            assertThat(cluster.folder("c1")).isDirectoryContaining("glob:**/damaged-*");
+            assertThat(cluster.folder("c2")).isDirectoryNotContaining("glob:**/damaged-*");
+        }
+    }
+
+    /** An orderly stop would take a snapshot, and purge the closed segments. */
+    private static void crash(TestCluster cluster, String id) throws IOException {
+        cluster.backUp(id);
+        cluster.stop(id);
+        cluster.rollBack(id);
+    }
+
+    private static List<Path> closedSegments(TestCluster cluster, String id) throws IOException {
+        try (Stream<Path> paths = Files.walk(cluster.folder(id))) {
+            return paths.filter(path -> path.getFileName().toString().matches("log_[0-9]+-[0-9]+"))
+                    .sorted(Comparator.comparingInt(
+                            path -> Integer.parseInt(path.toString().replaceAll(".*-", ""))))
+                    .toList();
+        }
+    }
+
+    private static void damageMiddleOf(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[] {-1, -2, -3, -4}), channel.size() / 2);
         }
     }
 

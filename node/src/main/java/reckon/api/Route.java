@@ -32,6 +32,16 @@ public record Route(String method, Pattern path, boolean joins, Function<Request
         return new Route("POST", pattern(path), false, handler);
     }
 
+    /** Whether it only reports on runs, or on what they have published. */
+    public boolean readsRuns() {
+        return (method.equals("GET") && path.pattern().startsWith("/v1/runs"))
+                || path.pattern().equals("/v1/explain");
+    }
+
+    public Route with(Function<Request, Optional<?>> other) {
+        return new Route(method, path, joins, other);
+    }
+
     private static Pattern pattern(String path) {
         return Pattern.compile(path.replace(".", "\\.").replace("*", "([^/]+)"));
     }

@@ -75,8 +75,22 @@ public final class CoordinatorNode implements AutoCloseable {
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         routes.addAll(new CoordinatorApi(config, services, leader, rehearsal::isAlive).routes());
         routes.addAll(new RepairApi(services, leader).routes());
+        routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
         api = new ApiServer(config.address(), config.credentials(), routes);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
+    }
+
+    /** A leader that is cut off does not know it. What it has read is fresh if it still has its majority afterwards. */
+    private Route confirmed(Route route, Supplier<Leadership> leader) {
+        return route.with(request -> {
+            Publisher ofThisTerm = leader.get().publisher();
+            Optional<?> answer = route.handler().apply(request);
+            services.majority().apply(new Command.NoOp());
+            if (ofThisTerm.isClosed()) {
+                throw services.majority().notLeader();
+            }
+            return answer;
+        });
     }
 
     private static Thread startRehearsal(Path folder, IOConsumer<Path> rehearsal) {

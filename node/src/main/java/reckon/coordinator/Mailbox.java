@@ -2,7 +2,9 @@ package reckon.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +24,7 @@ final class Mailbox {
     private static final Logger LOG = LoggerFactory.getLogger(Mailbox.class);
 
     private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>(CAPACITY);
+    private final Set<String> closed = ConcurrentHashMap.newKeySet();
     private final AtomicLong dropped = new AtomicLong();
     private final AtomicBoolean woken = new AtomicBoolean();
 
@@ -32,6 +35,19 @@ final class Mailbox {
         }
         boolean isHeartbeat = message instanceof Message.FromWorker from && from.report() instanceof Report.Heartbeat;
         return !isHeartbeat && woken.compareAndSet(false, true);
+    }
+
+    /** Returns whether to wake the reader. An address is held once, however often its connections close. */
+    boolean putClosed(String address) {
+        closed.add(address);
+        return woken.compareAndSet(false, true);
+    }
+
+    /** To be called before {@link #take}, and acted on after it, so that no connection's end overtakes its messages. */
+    List<String> takeClosed() {
+        List<String> addresses = closed.stream().sorted().toList();
+        addresses.forEach(closed::remove);
+        return addresses;
     }
 
     /** Only those that are there now, so that a flood of them cannot keep the reader from its ticks. */

@@ -11,13 +11,17 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.NotLeaderException;
 import reckon.api.RunStatus;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
@@ -34,11 +38,15 @@ import reckon.schedule.RunView;
 import reckon.schedule.Scheduler;
 import reckon.schedule.WorkerView;
 
-/** Gives one term's scheduler its thread and clock, and keeps its runs equal to those that the ledger has running. */
+/**
+ * Gives one term's scheduler its thread and clock, and keeps its runs equal to those that the ledger has running. The
+ * thread's queue holds one wake-up of each kind, so many questions, and the answers to what the runs have proposed.
+ */
 final class SchedulerHost implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchedulerHost.class);
 
     private static final int RECORDS_KEPT = 20;
+    private static final int MOST_QUESTIONS = 2048;
 
     /** A running run, as of one moment. */
     record Progress(RunView view, RunStatus.Figures figures, double plannedSeconds) {
@@ -55,10 +63,12 @@ final class SchedulerHost implements AutoCloseable {
     private final SequencedMap<String, RunRecord> ended = new LinkedHashMap<>();
     private final Set<String> failing = new HashSet<>();
     private final Mailbox mailbox = new Mailbox();
+    private final AtomicBoolean ledgerChanged = new AtomicBoolean();
+    private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
     private final Services services;
     private final Decisions decisions;
     private final BooleanSupplier mayRun;
-    private final Scheduler scheduler;
+    private Scheduler scheduler;
 
     /** @param mayRun whether the ledger's runs can be trusted */
     SchedulerHost(Services services, long term, BooleanSupplier mayRun) {
@@ -88,25 +98,31 @@ final class SchedulerHost implements AutoCloseable {
     }
 
     private void readMessages() {
+        List<String> closed = mailbox.takeClosed();
         mailbox.take()
                 .forEach(message ->
                         guarded(() -> scheduler.receive(message, now())).run());
+        closed.forEach(address -> scheduler.closed(address, now()));
     }
 
     void onDisconnect(String address) {
-        thread.execute(guarded(() -> {
-            readMessages();
-            scheduler.closed(address, now());
-        }));
+        if (mailbox.putClosed(address)) {
+            thread.execute(guarded(this::readMessages));
+        }
     }
 
     void onLedgerChange() {
-        thread.execute(guarded(this::followLedger));
+        if (ledgerChanged.compareAndSet(false, true)) {
+            thread.execute(guarded(() -> {
+                ledgerChanged.set(false);
+                followLedger();
+            }));
+        }
     }
 
     /** Blocks for a moment, as does {@link #progress}. */
     List<WorkerView> workers() {
-        return ask(scheduler::workers);
+        return ask(() -> scheduler.workers());
     }
 
     boolean isAlive(String address) {
@@ -115,7 +131,7 @@ final class SchedulerHost implements AutoCloseable {
     }
 
     boolean hasSettled() {
-        return ask(scheduler::hasSettled);
+        return ask(() -> scheduler.hasSettled());
     }
 
     Optional<Progress> progress(String runId) {
@@ -195,15 +211,18 @@ final class SchedulerHost implements AutoCloseable {
         if (earlier != null && earlier.execution().number() == execution.number()) {
             return;
         }
+        ActiveRun started;
         try {
-            ActiveRun started =
-                    new ActiveRun(run, execution, AdmittedPlan.decode(execution.plan()), services.warehouseAddress());
-            active.put(run.id(), started);
-            LOG.info("Run {} ({}) starts execution {}", run.key(), run.id(), execution.number());
-            scheduler.start(started.request(), now());
-        } catch (ReckonException e) {
-            fail(run.id(), e.getMessage());
+            started = new ActiveRun(run, execution, AdmittedPlan.decode(execution.plan()), services.warehouseAddress());
+        } catch (RuntimeException e) {
+            fail(
+                    run.id(),
+                    e instanceof ReckonException known ? known.getMessage() : "Internal error in the plan: " + e);
+            return;
         }
+        active.put(run.id(), started);
+        LOG.info("Run {} ({}) starts execution {}", run.key(), run.id(), execution.number());
+        scheduler.start(started.request(), now());
     }
 
     private void fail(String runId, String cause) {
@@ -214,13 +233,14 @@ final class SchedulerHost implements AutoCloseable {
         }
     }
 
-    /** A fault in the scheduler leaves its state unknown. No run may finish on it, and none should hang. */
+    /** A fault leaves the state of the scheduler unknown. Its runs fail, and later ones get a new scheduler. */
     private Runnable guarded(Runnable work) {
         return () -> {
             try {
                 work.run();
-            } catch (RuntimeException | StackOverflowError e) {
-                LOG.error("The scheduler failed", e);
+            } catch (RuntimeException | Error e) {
+                LOG.error("The scheduler failed, and is replaced", e);
+                scheduler = scheduler.successor(now());
                 for (String runId : active.keySet()) {
                     if (failing.add(runId)) {
                         decisions.fail(runId, "Internal error in the scheduler: " + e, RunStatus.Figures.NONE);
@@ -231,8 +251,16 @@ final class SchedulerHost implements AutoCloseable {
     }
 
     private <T> T ask(Supplier<T> question) {
+        if (!questions.tryAcquire()) {
+            throw new NotLeaderException("the scheduler is too far behind to answer", null);
+        }
+        // A question that was given up keeps its place until the thread has reached it.
+        Executor counted = work -> thread.execute(() -> {
+            questions.release();
+            work.run();
+        });
         try {
-            return CompletableFuture.supplyAsync(question, thread)
+            return CompletableFuture.supplyAsync(question, counted)
                     .orTimeout(Majority.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (CompletionException e) {

@@ -29,6 +29,14 @@ class MailboxTest {
     }
 
     @Test
+    void aFloodOfClosedConnectionsWakesTheReaderOnceAndNamesEachAddressOnce() {
+        assertThat(LongStream.range(0, 100_000).filter(number -> mailbox.putClosed("w" + number % 2)))
+                .containsExactly(0L);
+        assertThat(mailbox.takeClosed()).containsExactly("w0", "w1");
+        assertThat(mailbox.takeClosed()).isEmpty();
+    }
+
+    @Test
     void theReaderIsWokenOnceALookAndNeverForAHeartbeat() {
         assertThat(mailbox.put(heartbeat(0))).isFalse();
         assertThat(mailbox.put(KNOCK)).isTrue();

@@ -18,6 +18,9 @@ final class Need {
     /** A source that answers but sends nothing for so long is as good as unheard. */
     private static final long NO_BLOCKS_MILLIS = 20_000;
 
+    /** Silent relays must not make a reader connect to every other worker at once. The rest wait for a place. */
+    static final int MOST_DIRECT_PULLS = 128;
+
     /** The parts of the worker through which blocks come. */
     record Sources(Inbox inbox, Outputs outputs, Routes routes) {}
 
@@ -30,6 +33,7 @@ final class Need {
         long sentMillis;
         long answeredMillis;
         boolean awaitsPushes;
+        boolean overdue;
 
         Pull(Source source, boolean byRelay, long now) {
             this.byRelay = byRelay;
@@ -167,13 +171,16 @@ final class Need {
     }
 
     void tick() {
+        long direct = pulls.stream().filter(pull -> !pull.byRelay).count();
         for (Pull pull : List.copyOf(pulls)) {
             String address = pull.source.address();
             long pieceMillis = Math.max(pull.begunMillis, inbox.pieceMillis(address));
             if (!trim(pull)) {
                 pulls.remove(pull);
             } else if (pull.byRelay) {
-                if (quietMillis(pull.begunMillis) > run.askAgainMillis() + run.transitMillis()) {
+                pull.overdue |= quietMillis(pull.begunMillis) > run.askAgainMillis() + run.transitMillis();
+                if (pull.overdue && direct < MOST_DIRECT_PULLS) {
+                    direct++;
                     pulls.remove(pull);
                     start(pull.source, false);
                 }

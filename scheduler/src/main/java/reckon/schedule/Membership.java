@@ -80,6 +80,12 @@ final class Membership {
         this.listener = listener;
     }
 
+    /** Workers take only sessions with higher numbers within a term, and no attempt's id may be used twice. */
+    void countOnFrom(Membership earlier) {
+        lastSession = earlier.lastSession;
+        lastAttempt = earlier.lastAttempt;
+    }
+
     void knocked(String address, long now) {
         speakingCount += members.containsKey(address) ? 0 : 1;
         Member member = members.computeIfAbsent(address, Member::new);

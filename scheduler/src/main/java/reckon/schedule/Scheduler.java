@@ -54,6 +54,7 @@ public final class Scheduler {
         }
     }
 
+    private final String address;
     private final Effects effects;
     private final Topology topology;
     private final Membership members;
@@ -69,6 +70,7 @@ public final class Scheduler {
 
     /** @param address this leader's, which workers send to */
     public Scheduler(String address, long term, Topology topology, long nowMillis, Effects effects) {
+        this.address = address;
         this.topology = topology;
         this.effects = effects;
         this.members = new Membership(address, term, effects, new WorkerEvents());
@@ -77,6 +79,13 @@ public final class Scheduler {
         this.startMillis = nowMillis;
         this.tickMillis = nowMillis;
         this.now = nowMillis;
+    }
+
+    /** A scheduler of the same term that knows no worker and no run, to replace one that has thrown. */
+    public Scheduler successor(long nowMillis) {
+        var next = new Scheduler(address, members.term(), topology, nowMillis, effects);
+        next.members.countOnFrom(members);
+        return next;
     }
 
     /** Starts a run, or takes it over with the work that its workers hold. An earlier execution of it is ended. */
