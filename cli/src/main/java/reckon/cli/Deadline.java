@@ -5,12 +5,15 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 
 /** The ways to write a deadline. */
@@ -18,6 +21,16 @@ final class Deadline {
     private static final Pattern SPAN = Pattern.compile("([0-9]{1,9}(?:\\.[0-9]+)?)(ms|s|m|min|h|)");
 
     private Deadline() {}
+
+    /** In any case of letters, as DuckDB takes it. */
+    static ZoneId zoneOf(String name) {
+        return Stream.of(TimeZone.getAvailableIDs())
+                .filter(name::equalsIgnoreCase)
+                .findFirst()
+                .map(id -> ZoneId.of(id, ZoneId.SHORT_IDS))
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.USAGE, "the time zone '" + name + "' is unknown; Europe/Berlin is one"));
+    }
 
     /** Says which instant was taken, since a time of day that has just passed means tomorrow. */
     static String describe(Instant deadline, ZonedDateTime now) {

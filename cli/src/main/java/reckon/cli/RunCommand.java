@@ -10,7 +10,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +35,8 @@ final class RunCommand implements Callable<Integer> {
     @Option(
             names = "--deadline",
             paramLabel = "T",
-            description = "Fail unless committed by then: 90s, 15m, 06:00 or 2027-01-05T06:00Z.")
+            description =
+                    "Fail unless committed by then: 90s, 15m, 06:00 or 2027-01-05T06:00Z. A time of day is the next one in --time-zone, or else in this machine's zone.")
     @Nullable
     String deadline;
 
@@ -48,9 +51,12 @@ final class RunCommand implements Callable<Integer> {
     @Mixin
     Printer printer;
 
+    @Spec
+    CommandSpec command;
+
     @Override
     public Integer call() throws IOException {
-        Instant due = deadline == null ? null : Deadline.parse(deadline, ZonedDateTime.now(ZoneId.systemDefault()));
+        Instant due = deadline == null ? null : announce(deadline);
         PipelineRequest request = planning.request(key, due, again);
         JsonNode run = cluster.with(ClusterOptions.PATIENCE, client -> follow(client, request));
         if (run.has("error")) {
@@ -63,6 +69,15 @@ final class RunCommand implements Callable<Integer> {
         }
         printer.print(run, () -> describe(run));
         return Main.DONE;
+    }
+
+    private Instant announce(String text) {
+        boolean hasZone = command.commandLine().getParseResult().hasMatchedOption("--time-zone");
+        ZonedDateTime now =
+                ZonedDateTime.now(hasZone ? Deadline.zoneOf(planning.pipeline.timeZone) : ZoneId.systemDefault());
+        Instant due = Deadline.parse(text, now);
+        System.err.println(Deadline.describe(due, now));
+        return due;
     }
 
     static JsonNode follow(Client client, PipelineRequest request) {

@@ -193,7 +193,8 @@ final class SchedulerHost implements AutoCloseable {
             if (run.deadlineMillis() != 0 && run.deadlineMillis() <= System.currentTimeMillis()) {
                 String waiting = progressNow(run.id())
                         .map(progress -> progress.view().waitingFor())
-                        .orElse("its turn");
+                        .or(() -> services.majority().read(view -> view.obstacleOf(run)))
+                        .orElse("its plan");
                 fail(
                         run.id(),
                         "The deadline " + Instant.ofEpochMilli(run.deadlineMillis())
