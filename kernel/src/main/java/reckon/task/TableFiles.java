@@ -15,11 +15,13 @@ import reckon.columns.Vector;
 import reckon.duck.Database;
 import reckon.duck.Input;
 import reckon.output.ParquetWriter;
+import reckon.output.SparkSchema;
 import reckon.plan.Column;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.sql.Databases;
+import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */
@@ -82,11 +84,19 @@ public final class TableFiles {
         List<String> names =
                 IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
         String select = IntStream.range(0, columns.size())
-                .mapToObj(i ->
-                        names.get(i) + " AS " + Sql.identifier(columns.get(i).name()))
+                .mapToObj(i -> PublishedTypes.item(
+                        table.name(),
+                        columns.get(i).name(),
+                        names.get(i),
+                        columns.get(i).type()))
                 .collect(Collectors.joining(", "));
+        String footer = SparkSchema.of(columns)
+                .map(schema ->
+                        ", KV_METADATA {" + Sql.literal(SparkSchema.FOOTER_KEY) + ": " + Sql.literal(schema) + "}")
+                .orElse("");
         String sql = "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO "
-                + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false)";
+                + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false"
+                + footer + ")";
         List<Type> count = List.of(Type.BIGINT);
         BatchStream result = database.prepare(sql, count, List.of(Input.once(names, Streams.types(columns), rows)));
         return ((Vector.Longs) Batches.collect(result, count).vector(0)).values()[0];

@@ -48,9 +48,9 @@ class TableFilesTest {
             of(Kind.VARCHAR, "CASE WHEN i % 5 = 0 THEN '' ELSE 'é' || i END"),
             of(Kind.BLOB, "unhex(left(md5(i::VARCHAR), 2 * (i % 3)))"));
     private static final List<Values> OTHERS = List.of(
-            of(Kind.HUGEINT, "i"),
+            of(Kind.UBIGINT, "hash(i)"),
             of(Kind.UUID, "md5(i::VARCHAR)"),
-            of(Kind.INTERVAL, "to_days(i::INTEGER)"),
+            of(Kind.TIME, "TIME '00:00:00' + to_microseconds(i)"),
             new Values(Type.listOf(Type.VARCHAR), "['a', NULL, i::VARCHAR]"));
 
     @TempDir

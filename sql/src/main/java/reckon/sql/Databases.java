@@ -75,6 +75,7 @@ public final class Databases {
         /** What must run next, in order. After them a connection can change only its time zone and result buffer. */
         public List<String> confinement() {
             List<String> statements = new ArrayList<>(AS_RELEASED);
+            statements.add(Checks.ERROR);
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
             // The default follows the machine's locale, so workers could disagree.
             statements.add("SET GLOBAL Calendar = 'gregorian'");

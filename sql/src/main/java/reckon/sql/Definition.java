@@ -20,6 +20,10 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
         CHECK
     }
 
+    static Definition check(Fragment query) {
+        return new Definition(Kind.CHECK, "check at line " + query.line(), List.of(), false, query, query.line());
+    }
+
     /** Includes the key of everything that these statements read. */
     static Set<String> mentionedIn(List<Definition> definitions) {
         return definitions.stream()

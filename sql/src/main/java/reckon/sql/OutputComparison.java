@@ -85,15 +85,15 @@ public record OutputComparison(int tables, List<String> differences) {
 
     private static String difference(Session session, Path expected, Path actual) {
         try {
-            return difference(session, rows(expected), rows(actual));
+            return difference(session, files(expected, "*.parquet"), files(actual, "*.parquet"));
         } catch (Refusal unreadable) {
             return String.valueOf(unreadable.getMessage());
         }
     }
 
-    private static String rows(Path table) {
+    static String files(Path table, String pattern) {
         String folder = table.toString().replaceAll("[*?\\[]", "[$0]");
-        return "read_parquet(" + Sql.literal(folder + "/*.parquet") + ", hive_partitioning = false)";
+        return "read_parquet(" + Sql.literal(folder + "/" + pattern) + ", hive_partitioning = false)";
     }
 
     /** Empty if the two tables are equal. */

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -154,21 +153,6 @@ public record ReferenceRun(
                 + column + ") FROM " + call + ")";
     }
 
-    /** A column of bare NULLs is published as INTEGER, as by DuckDB before 2.0. */
-    private static String typed(Session session, String table) {
-        List<@Nullable String> columns = session.column("SELECT column_name FROM (DESCRIBE " + table + ")");
-        List<@Nullable String> types = session.column("SELECT column_type FROM (DESCRIBE " + table + ")");
-        return IntStream.range(0, columns.size())
-                .mapToObj(i -> {
-                    String name = Sql.identifier(String.valueOf(columns.get(i)));
-                    String type = String.valueOf(types.get(i));
-                    return type.contains("\"NULL\"")
-                            ? ExprWriter.cast(name, Types.parse(session.connection(), type)) + " AS " + name
-                            : name;
-                })
-                .collect(Collectors.joining(", ", "SELECT ", " FROM " + table));
-    }
-
     private static List<String> write(Session session, Path out) throws IOException {
         List<String> tables =
                 session.column("SELECT table_name FROM duckdb_tables() WHERE NOT temporary ORDER BY 1").stream()
@@ -176,8 +160,7 @@ public record ReferenceRun(
                         .toList();
         for (String table : tables) {
             Path file = Files.createDirectories(out.resolve(table)).resolve("reference.parquet");
-            session.execute("COPY (" + typed(session, Sql.identifier(table)) + ") TO " + Sql.literal(file.toString())
-                    + " (FORMAT parquet)");
+            new ReferenceTable(session, table).write(file);
         }
         return tables;
     }

@@ -44,7 +44,7 @@ final class Script {
             throw new Refusal(
                     "the pipeline has " + definitions.size() + " statements; the limit is " + Limits.STATEMENTS);
         }
-        return definitions;
+        return Checks.enforced(definitions);
     }
 
     private Definition read() {
@@ -52,7 +52,7 @@ final class Script {
         int line = statement.line();
         Token first = statement.at(0);
         if (first.is("(") || QUERY_WORDS.contains(first.name())) {
-            return new Definition(Definition.Kind.CHECK, "check at line " + line, List.of(), false, statement, line);
+            return Definition.check(statement);
         }
         if (!accept("create")) {
             throw new Refusal(line, upper(first) + " is not supported: " + STATEMENTS);

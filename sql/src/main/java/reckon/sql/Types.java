@@ -1,9 +1,10 @@
 package reckon.sql;
 
 import java.sql.Connection;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
@@ -33,6 +34,26 @@ public final class Types {
 
     static boolean isTuple(Type type) {
         return type.kind() == Kind.STRUCT && type.sql().startsWith("TUPLE");
+    }
+
+    /** Of a STRUCT; those of a TUPLE are the ones that it gets in a file. */
+    public static List<String> fieldNames(Type struct) {
+        if (isTuple(struct)) {
+            return IntStream.rangeClosed(1, struct.children().size())
+                    .mapToObj(position -> "element" + position)
+                    .toList();
+        }
+        return Lists.map(
+                new Fragment(struct.sql(), Lexer.tokens(struct.sql())).items(1),
+                field -> field.at(0).text());
+    }
+
+    /** A STRUCT or a MAP with other types in it. */
+    static Type withChildren(Type type, List<Type> children) {
+        if (type.kind() == Kind.MAP) {
+            return map(children);
+        }
+        return struct(isTuple(type) ? "TUPLE" : "STRUCT", fieldNames(type), children);
     }
 
     static JsonNode declared(JsonNode expression) {
@@ -71,10 +92,7 @@ public final class Types {
                 String sql = element.sql() + "[" + details.path("size").asInt(0) + "]";
                 yield new Type(Kind.ARRAY, sql, 0, 0, List.of(element));
             }
-            case "MAP" -> {
-                List<Type> entry = read(details.path("child_type"), bareNull).children();
-                yield new Type(Kind.MAP, "MAP(" + Sql.commas(entry, Type::sql) + ")", 0, 0, entry);
-            }
+            case "MAP" -> map(read(details.path("child_type"), bareNull).children());
             case "STRUCT", "TUPLE" -> struct(id, details, bareNull);
             default ->
                 Arrays.stream(Kind.values())
@@ -85,17 +103,26 @@ public final class Types {
         };
     }
 
+    private static Type map(List<Type> entry) {
+        return new Type(Kind.MAP, "MAP(" + Sql.commas(entry, Type::sql) + ")", 0, 0, entry);
+    }
+
     private static Type struct(String id, JsonNode details, Type bareNull) {
-        List<Type> fields = new ArrayList<>();
-        List<String> spellings = new ArrayList<>();
-        for (JsonNode field : details.path("child_types")) {
-            Type type = read(field.path("second"), bareNull);
-            fields.add(type);
-            spellings.add((id.equals("TUPLE") ? "" : Sql.identifier(Nodes.text(field, "first")) + " ") + type.sql());
-        }
+        List<JsonNode> fields = Nodes.list(details, "child_types");
         if (fields.isEmpty()) {
             throw new Untranslatable("a STRUCT without fields");
         }
-        return new Type(Kind.STRUCT, id + "(" + String.join(", ", spellings) + ")", 0, 0, List.copyOf(fields));
+        return struct(
+                id,
+                Lists.map(fields, field -> Nodes.text(field, "first")),
+                Lists.map(fields, field -> read(field.path("second"), bareNull)));
+    }
+
+    private static Type struct(String id, List<String> names, List<Type> fields) {
+        List<String> spellings = IntStream.range(0, fields.size())
+                .mapToObj(i -> (id.equals("TUPLE") ? "" : Sql.identifier(names.get(i)) + " ")
+                        + fields.get(i).sql())
+                .toList();
+        return new Type(Kind.STRUCT, id + "(" + String.join(", ", spellings) + ")", 0, 0, fields);
     }
 }

@@ -56,8 +56,8 @@ class RefusalTest {
             SELECT pg_sleep(a) FROM v                                         | 2 | sleep_ms is not supported
             SELECT get_bit('0110010'::BIT, 2)                                 | 2 | such as a BIT string
             SELECT rowid FROM v                                               | 2 | rowid is not supported
-            SELECT 'a'::ENUM('a') AS e                                        | 2 | the column "e" has the type ENUM
-            SELECT 'a' COLLATE NOCASE AS s                                    | 2 | the column "s" has a collation
+            CREATE TABLE t AS SELECT 'a'::ENUM('a') AS e                      | 2 | the column "e" has the type ENUM
+            CREATE TABLE t AS SELECT 'a' COLLATE NOCASE AS s                  | 2 | the column "s" has a collation
             PIVOT v ON a USING count(*)                                       | 2 | PIVOT needs its values listed
             FROM v POSITIONAL JOIN v w                                        | 2 | POSITIONAL JOIN is not supported
             FROM v ASOF JOIN v w USING (a) POSITIONAL JOIN v u                | 2 | POSITIONAL JOIN is not supported

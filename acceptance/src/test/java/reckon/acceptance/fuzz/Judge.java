@@ -1,6 +1,7 @@
 package reckon.acceptance.fuzz;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -9,6 +10,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
@@ -88,6 +90,10 @@ final class Judge implements AutoCloseable {
 
     private Verdict compare(RandomPipeline pipeline, Path expected, Path actual) {
         OutputComparison comparison = OutputComparison.of(comparer, expected, actual);
+        if (!comparison.isEqual() && !pipeline.leavesChoices()) {
+            comparison =
+                    OutputComparison.of(comparer, withOneFormOfIntervals(expected), withOneFormOfIntervals(actual));
+        }
         Outcome equal = pipeline.leavesChoices() ? Outcome.EQUALS_OTHER_PLAN : Outcome.EQUALS_REFERENCE;
         if (comparison.isEqual()) {
             return new Verdict(equal, "");
@@ -97,6 +103,24 @@ final class Judge implements AutoCloseable {
                 Outcome.DIFFERS,
                 comparison + "\nmissing " + surplus(expected.resolve(table), actual.resolve(table)) + "\nextra   "
                         + surplus(actual.resolve(table), expected.resolve(table)));
+    }
+
+    /** Intervals are published as text, and any of the equal forms may stand for a group. */
+    private Path withOneFormOfIntervals(Path tables) {
+        Path copies = tables.resolveSibling(tables.getFileName() + "-one-form");
+        try (Stream<Path> folders = Files.list(tables)) {
+            for (Path table : folders.toList()) {
+                Path copy = Files.createDirectories(copies.resolve(table.getFileName()))
+                        .resolve("all.parquet");
+                Databases.execute(
+                        comparer, """
+        COPY (SELECT CASE CAST(COLUMNS(*) AS VARCHAR) WHEN '24:00:00' THEN cast_to_type('1 day', COLUMNS(*))
+                     WHEN '1 month' THEN cast_to_type('30 days', COLUMNS(*)) ELSE COLUMNS(*) END FROM %s) TO %s""".formatted(Sql.literal(table + "/*.parquet"), Sql.literal(copy.toString())));
+            }
+            return copies;
+        } catch (IOException | SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private String surplus(Path files, Path others) {

@@ -1,7 +1,5 @@
 package reckon.acceptance.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,10 +56,6 @@ class CorpusTest {
                         .replace("getvariable('odd')", "getvariable('day')")
                         // The engine's clock stands at 1970 here.
                         .replace("current_date > DATE '2020-01-01'", "current_date > DATE '1960-01-01'");
-        if (line.contains("INTERVAL '-1 day")) {
-            assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining("negative interval");
-        } else {
-            engine.check(sql, InProcess.OPTIONS.withRowsPerTask(8));
-        }
+        engine.check(sql, InProcess.OPTIONS.withRowsPerTask(8));
     }
 }

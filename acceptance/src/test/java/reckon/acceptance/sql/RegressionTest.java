@@ -200,13 +200,13 @@ class RegressionTest {
                 (SELECT i * 2 AS j, array_value(i, 7) AS pair, {'n[1]': [array_value(7, i)]} AS nested FROM t)""";
         assertThat(rows("""
                 SELECT count(*), count(pair), count(nested), sum(pair[1]), sum(nested."n[1]"[1][2]), min(typeof(pair))
-                FROM t LEFT JOIN %s ON i = j AND array_length(pair) + i > 21""".formatted(arrays))).containsExactly("2000,990,990,499455.0,499455.0,BIGINT[2]");
+                FROM t LEFT JOIN %s ON i = j AND array_length(pair) + i > 21""".formatted(arrays))).containsExactly("2000,990,990,499455,499455,BIGINT[2]");
         assertThat(rows("SELECT count(j), sum(j) FROM t LEFT JOIN %s ON array_value(i * 2, 7) = pair"
                         .formatted(arrays)))
-                .containsExactly("1000,1998000.0");
+                .containsExactly("1000,1998000");
         assertThat(rows("SELECT count(p), sum(p[1]) FROM (SELECT (SELECT pair FROM %s WHERE j = t.i) AS p FROM t)"
                         .formatted(arrays)))
-                .containsExactly("1000,499500.0");
+                .containsExactly("1000,499500");
     }
 
     @Test

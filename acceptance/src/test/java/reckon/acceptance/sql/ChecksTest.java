@@ -1,0 +1,66 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.planner.InProcess;
+import reckon.sql.ReferenceRun;
+
+/** No check passes in silence, on the engine or in the reference run. */
+class ChecksTest {
+    private static final String START = "CREATE TABLE t AS FROM 't/*.parquet';\n";
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("t", 3, "SELECT i, NULL::VARCHAR AS error FROM range(30) rows(i)");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '`', textBlock = """
+            FROM t WHERE i > 26 => The check at line 2 found 3 rows, such as {'i': 27, 'error': NULL}
+            SELECT i, i FROM t WHERE i = 7 -- error() => found 1 row: {'i': 7,
+            SELECT NULL => found 1 row
+            FROM t ORDER BY i DESC LIMIT 4 PERCENT => found 1 row: {'i': 29
+            SELECT (SELECT i FROM t WHERE i = 3) AS three => {'three': 3}
+            CREATE VIEW v AS SELECT if(i < 0, error('no'), i) AS i FROM t; FROM v WHERE i = 5 => {'i': 5}
+            SELECT error(NULL) => message that is NULL
+            SELECT error('row ' || error) FROM t WHERE i = 3 => message that is NULL
+            SELECT error(error) FROM t LIMIT 50 PERCENT => message that is NULL
+            CREATE TABLE u AS SELECT if(i = 3, error(error), i) FROM t => message that is NULL
+            CREATE TEMP TABLE unread AS SELECT error('row ' || i) FROM t WHERE i = 3 => row 3
+            """)
+    void fails(String check, String message, @TempDir Path out) {
+        assertThatThrownBy(() -> engine.run(START + check, InProcess.OPTIONS.withRowsPerTask(5)))
+                .hasMessageContaining(message);
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", START + check, out))
+                .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM t WHERE i < 0",
+                "SELECT CASE WHEN i < 0 THEN error('negative') END FROM t",
+                "CREATE MACRO fail() AS error('no'); CREATE MACRO expect(x) AS if(x, 1, fail()); SELECT expect(i >= 0) FROM t",
+                "CREATE TEMP TABLE u AS SELECT if(i < 0, error('no'), i) FROM t"
+            })
+    void passes(String check) {
+        engine.check(START + check, InProcess.OPTIONS);
+    }
+}
