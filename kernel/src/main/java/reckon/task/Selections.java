@@ -120,7 +120,7 @@ record Selections(Task task, Operators operators) {
                 filters,
                 (query, types) -> task.slot().database().query(query, types),
                 cached);
-        task.add(scanner);
+        task.add(scanner, scan.source());
         return Streams.pick(task.whileWanted(scanner), layout, wanted);
     }
 }

@@ -1,7 +1,9 @@
 package reckon.task;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
@@ -16,7 +18,9 @@ final class Task implements AutoCloseable {
     private final MemoryBudget budget;
     private final Sharing sharing;
     private final Steps steps;
-    private final List<Scanner> scanners = new ArrayList<>();
+    /** Each with the index of its source. */
+    private final Map<Scanner, Integer> scanners = new LinkedHashMap<>();
+
     private final List<Numbering> numberings = new ArrayList<>();
     private @Nullable String failedStep;
 
@@ -53,8 +57,8 @@ final class Task implements AutoCloseable {
         return budget.hold(slot);
     }
 
-    void add(Scanner scanner) {
-        scanners.add(scanner);
+    void add(Scanner scanner, int source) {
+        scanners.put(scanner, source);
     }
 
     void add(Numbering numbering) {
@@ -92,18 +96,26 @@ final class Task implements AutoCloseable {
 
     TaskReport report(List<TaskReport.Sent> sent, List<TaskReport.OutputFile> files) {
         return new TaskReport(
-                scanners.stream().mapToLong(Scanner::inputRows).sum(),
+                scanners.keySet().stream().mapToLong(Scanner::inputRows).sum(),
                 List.copyOf(sent),
                 List.copyOf(files),
                 numberings.stream()
                         .flatMap(numbering -> numbering.drawn().stream())
+                        .toList(),
+                scanners.entrySet().stream()
+                        .filter(scan -> !attempt.plan()
+                                .sources()
+                                .get(scan.getValue())
+                                .spec()
+                                .published())
+                        .map(scan -> scan.getKey().scanned(scan.getValue()))
                         .toList());
     }
 
     @Override
     public void close() {
         try (budget) {
-            scanners.forEach(Scanner::close);
+            scanners.keySet().forEach(Scanner::close);
         } finally {
             slot.end();
         }

@@ -3,6 +3,7 @@ package reckon.ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
@@ -48,7 +49,7 @@ final class Admissions {
                     "Key '%s' already has a run, which does not replace '%s'. A replacement needs a key of its own."
                             .formatted(run.key(), replaces));
         }
-        return run.digest().equals(admit.digest()) ? new Reply.Admitted(run, true) : Refused.keyTaken(admit.key());
+        return Twins.unlessRepeated(admit, run).<Reply>map(refused -> refused).orElse(new Reply.Admitted(run, true));
     }
 
     /** The run keeps its id and its place in the queue. */
@@ -109,12 +110,19 @@ final class Admissions {
                                 .formatted(key, other, other)));
     }
 
+    /** Asked at the commit, when the run's series and rows are known, and every run that numbered before it has ended. */
+    Optional<Refused> unlessFirstBill(Run run, Set<String> series) {
+        return Twins.atCommit(run, series, rivals(book.runs(), run.profile()));
+    }
+
     private Optional<Refused> twinAmong(List<Run> runs, Command.Admit admit) {
-        List<Run> replaced = book.published().lineFrom(admit.profile().replaces());
-        return Twins.refusal(
-                admit,
-                runs.stream()
-                        .filter(run -> run.state() != State.FAILED && !replaced.contains(run))
-                        .toList());
+        return Twins.atAdmission(admit, rivals(runs, admit.profile()));
+    }
+
+    private List<Run> rivals(List<Run> runs, RunProfile profile) {
+        List<Run> replaced = book.published().lineFrom(profile.replaces());
+        return runs.stream()
+                .filter(run -> run.state() != State.FAILED && !replaced.contains(run))
+                .toList();
     }
 }

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.Night;
 
 /** One change to the ledger. The names of these records and of their components are a stored format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -86,6 +88,7 @@ public sealed interface Command {
      * @param seriesSeen where the series stood for the tasks that numbered
      * @param drawn how many numbers the run used of each series
      * @param summary the run's figures, as opaque JSON
+     * @param night the run's, with its samples
      */
     record Publish(
             String runId,
@@ -94,8 +97,21 @@ public sealed interface Command {
             SortedMap<String, Long> seriesSeen,
             SortedMap<String, Long> drawn,
             List<OutputFile> files,
-            String summary)
-            implements Step {}
+            String summary,
+            @Nullable Night night)
+            implements Step {
+        /** Of a run that took no samples. */
+        public Publish(
+                String runId,
+                long term,
+                int execution,
+                SortedMap<String, Long> seriesSeen,
+                SortedMap<String, Long> drawn,
+                List<OutputFile> files,
+                String summary) {
+            this(runId, term, execution, seriesSeen, drawn, files, summary, null);
+        }
+    }
 
     /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
     record Fail(String runId, long term, String error, String summary) implements Step {}

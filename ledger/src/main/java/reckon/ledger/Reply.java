@@ -20,8 +20,19 @@ public sealed interface Reply {
         public static Refused keyTaken(String key) {
             return new Refused(
                     Reason.KEY_TAKEN,
-                    "Key '%s' already has a run with other SQL, variables or input files. Use a new key."
-                            .formatted(key));
+                    "Key '%s' already has a run with other SQL, variables or input files.".formatted(key)
+                            + waysOn(key));
+        }
+
+        public static Refused otherInput(String key, String path) {
+            return new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' already has a run with other input: the content of %s has changed.".formatted(key, path)
+                            + waysOn(key));
+        }
+
+        private static String waysOn(String key) {
+            return " To correct that run, give a new key and --replaces '" + key + "'.";
         }
 
         public static Refused retired(String key) {

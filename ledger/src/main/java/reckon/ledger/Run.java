@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.night.Night;
 
 /**
  * The small record that the ledger keeps of a key's latest run. It is a stored format.
@@ -129,6 +130,22 @@ public record Run(
 
     Run with(Retention newRetention) {
         return changed(state, rounds, logEntries, result, newRetention);
+    }
+
+    Run billing(Night night) {
+        return new Run(
+                id,
+                key,
+                digest,
+                drawsNumbers,
+                admittedAtMillis,
+                deadlineMillis,
+                state,
+                rounds,
+                logEntries,
+                result,
+                profile.billing(night),
+                retention);
     }
 
     private Run changed(State newState, int newRounds, int newEntries, Result newResult, Retention newRetention) {

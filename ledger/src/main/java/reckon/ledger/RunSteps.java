@@ -105,7 +105,15 @@ final class RunSteps {
             }
             drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
         }
-        return commit(run, new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""), publish);
+        Run sampled = publish.night() == null ? run : run.billing(publish.night());
+        Optional<Refused> twin = admissions.unlessFirstBill(sampled, drawn.keySet());
+        if (twin.isPresent()) {
+            book.note(new Refusal(run.key(), run.admittedAtMillis(), twin.get().message()));
+            fail(run, twin.get().message(), publish.summary());
+            return twin.get();
+        }
+        return commit(
+                sampled, new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""), publish);
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {

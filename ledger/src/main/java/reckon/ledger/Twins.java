@@ -2,25 +2,89 @@ package reckon.ledger;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.night.Night;
 
-/** The rule that a night is billed once. */
+/**
+ * The rule that a night is billed once. A run is compared with its rivals: the runs that have not failed, oldest first,
+ * without those that it replaces. The latest twin is the one named, since an older one may be replaced already.
+ */
 final class Twins {
+    private static final String WAYS_ON =
+            " To correct that run, give --replaces '%s'. To bill the same rows a second time, give --again.";
+
     private Twins() {}
 
-    /** @param others the runs that have not failed, oldest first, without those that this one replaces */
-    static Optional<Refused> refusal(Command.Admit admit, List<Run> others) {
+    /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */
+    static Optional<Refused> unlessRepeated(Command.Admit admit, Run run) {
+        Night night = admit.profile().night();
+        Night first = run.profile().night();
+        if (night == null || first == null) {
+            return run.digest().equals(admit.digest()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+        }
+        if (!night.timeZone().equals(first.timeZone())) {
+            return Optional.of(new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' already has a run in another time zone, %s.".formatted(run.key(), first.timeZone())));
+        }
+        return night.request().equals(first.request()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+    }
+
+    /** Refuses what is sure to be a second bill without running it. */
+    static Optional<Refused> atAdmission(Command.Admit admit, List<Run> rivals) {
         if (!admit.drawsNumbers() || admit.again()) {
             return Optional.empty();
         }
-        return others.stream()
-                .filter(run -> run.digest().equals(admit.digest()))
+        return rivals.reversed().stream()
+                .filter(rival -> isIdentical(admit.digest(), admit.profile().night(), rival))
                 .findFirst()
                 .map(twin -> new Refused(
                         Reason.ALREADY_BILLED,
-                        ("The same SQL, variables and input already draw numbers under key '%s'."
-                                        + " Give --again to number them a second time.")
-                                .formatted(twin.key())));
+                        "This night is already billed: the same SQL, variables and input draw numbers under key '%s'."
+                                        .formatted(twin.key())
+                                + WAYS_ON.formatted(twin.key())));
+    }
+
+    /** @param series those that the run is about to draw from */
+    static Optional<Refused> atCommit(Run run, Set<String> series, List<Run> rivals) {
+        Night night = run.profile().night();
+        if (night == null || night.mayOverlap()) {
+            return Optional.empty();
+        }
+        for (Run rival : rivals.reversed()) {
+            Night earlier = rival.profile().night();
+            Optional<String> shared = series.stream()
+                    .filter(name -> rival.result().drawn().containsKey(name))
+                    .findFirst();
+            if (earlier != null && shared.isPresent() && night.repeats(earlier)) {
+                return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), shared.get())));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static boolean isIdentical(String digest, @Nullable Night night, Run rival) {
+        Night earlier = rival.profile().night();
+        if (night == null || earlier == null) {
+            return rival.digest().equals(night == null ? digest : night.formerDigest());
+        }
+        boolean billedNothing =
+                rival.state().isCommitted() && rival.result().drawn().isEmpty();
+        // Two nights without a row look alike, and neither is a second bill.
+        return night.identity().equals(earlier.identity()) && (night.mayOverlap() || !billedNothing);
+    }
+
+    private static String explain(Night night, String key, String series) {
+        String start = "This night is already billed: key '%s' drew from the series '%s', for the same variables and "
+                .formatted(key, series);
+        if (!night.covers().isEmpty()) {
+            return start + "the same published runs." + WAYS_ON.formatted(key);
+        }
+        return start + "mostly the same rows of " + night.sources().getFirst().name() + "." + WAYS_ON.formatted(key)
+                + " If this is another night and those rows are only a reference table, let the pipeline read a variable"
+                + " that names the night, as in getvariable('day') with --set day=...";
     }
 }

@@ -10,6 +10,7 @@ import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.input.InputSite.SurveyedFile;
+import reckon.input.Inspection;
 import reckon.input.Pin;
 import reckon.input.RemoteSite;
 import reckon.plan.Json;
@@ -45,6 +46,11 @@ record MadeUpSite(int number, InputSite local, Survey real) implements RemoteSit
         Pin pin = new Pin(asked.format(), file, asked.modifiedMillis(), asked.layout(), asked.constants(), false);
         return CompletableFuture.completedFuture(Optional.of(
                 local.sample(new SampleRequest(request.root(), false, pin, request.fields(), 0, request.rows()))));
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
+        return CompletableFuture.completedFuture(Optional.of(local.inspect(inspection)));
     }
 
     @Override

@@ -15,6 +15,7 @@ import reckon.input.InputSite.Sample;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
+import reckon.input.Inspection;
 import reckon.input.RemoteSite;
 import reckon.net.Transport;
 import reckon.plan.ReckonException;
@@ -23,6 +24,8 @@ import reckon.plan.ReckonException;
 public final class RemoteSites {
     /** For each source. */
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+    private static final long LEAST_BYTES_A_SECOND = 20_000_000;
 
     private record Call(String address, CompletableFuture<Optional<SiteMessage>> answer) {}
 
@@ -52,6 +55,15 @@ public final class RemoteSites {
             public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
                 return call(address, TIMEOUT, id -> new SiteMessage.AskSample(id, warehouse, request))
                         .thenApply(answer -> answer.map(sampled -> ((SiteMessage.Sampled) sampled).sample()));
+            }
+
+            @Override
+            public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
+                return call(
+                                address,
+                                TIMEOUT.plusSeconds(inspection.bytesToRead() / LEAST_BYTES_A_SECOND),
+                                id -> new SiteMessage.AskInspection(id, warehouse, inspection))
+                        .thenApply(answer -> answer.map(inspected -> ((SiteMessage.Inspected) inspected).found()));
             }
 
             @Override

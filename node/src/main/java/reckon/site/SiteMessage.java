@@ -3,6 +3,7 @@ package reckon.site;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import reckon.input.InputSite;
+import reckon.input.Inspection;
 import reckon.plan.ReckonException;
 
 /** The calls of an {@link InputSite}, and their answers under the same id. */
@@ -14,6 +15,10 @@ public sealed interface SiteMessage {
     record AskSurvey(long id, String warehouse, List<InputSite.SurveyRequest> requests) implements SiteMessage {}
 
     record AskSample(long id, String warehouse, InputSite.SampleRequest request) implements SiteMessage {}
+
+    record AskInspection(long id, String warehouse, Inspection inspection) implements SiteMessage {}
+
+    record Inspected(long id, List<Inspection.Found> found) implements SiteMessage {}
 
     record Surveyed(long id, List<InputSite.Survey> surveys) implements SiteMessage {}
 

@@ -44,6 +44,13 @@ public final class SiteService {
                     ask.id(),
                     () -> new SiteMessage.Sampled(
                             ask.id(), siteFor(ask.warehouse()).sample(ask.request())));
+        } else if (message instanceof SiteMessage.AskInspection ask) {
+            answer(
+                    transport,
+                    from,
+                    ask.id(),
+                    () -> new SiteMessage.Inspected(
+                            ask.id(), siteFor(ask.warehouse()).inspect(ask.inspection())));
         }
     }
 

@@ -2,6 +2,7 @@ package reckon.plan;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.night.Night;
 
 /**
  * How a run bears on other runs. It is settled at admission, and the ledger and the warehouse keep it for good.
@@ -10,13 +11,23 @@ import org.jspecify.annotations.Nullable;
  * @param tables the names of its outputs
  * @param reads its paths under {@code published/}
  * @param replaces the key of the run that it corrects
+ * @param night what it bills; null for a run of stored format 1
  */
 public record RunProfile(
         boolean recorded,
         List<String> tables,
         List<String> reads,
-        @Nullable String replaces) {
+        @Nullable String replaces,
+        @Nullable Night night) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
+
+    public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
+        this(recorded, tables, reads, replaces, null);
+    }
+
+    public RunProfile billing(@Nullable Night billed) {
+        return new RunProfile(recorded, tables, reads, replaces, billed);
+    }
 
     public List<PublishedPath> paths() {
         return reads.stream().map(PublishedPath::new).toList();

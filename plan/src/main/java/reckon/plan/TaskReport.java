@@ -1,13 +1,20 @@
 package reckon.plan;
 
 import java.util.List;
+import reckon.plan.night.Scanned;
 
 /**
  * What one finished attempt made.
  *
  * @param inputRows the rows in its splits, before any filter
  */
-public record TaskReport(long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn) {
+public record TaskReport(
+        long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn, List<Scanned> scans) {
+    /** Of an attempt that read no input file. */
+    public TaskReport(long inputRows, List<Sent> sent, List<OutputFile> files, List<Drawn> drawn) {
+        this(inputRows, sent, files, drawn, List.of());
+    }
+
     /** @param digest the sum of a hash of every row, so it does not depend on their order or their pages */
     public record Sent(int edge, long rows, long bytes, long digest) {}
 

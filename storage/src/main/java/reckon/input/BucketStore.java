@@ -4,6 +4,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.plan.ReckonException;
@@ -75,6 +76,20 @@ final class BucketStore implements Store {
                     .findFirst()
                     .orElseThrow(() -> new ReckonException(DATA, "The published file " + address + " is missing."));
         });
+    }
+
+    @Override
+    public Optional<Entry> find(String path) {
+        S3Address address = root.resolve(path);
+        return s3.list(address.bucket(), address.key()).stream()
+                .filter(object -> object.address().equals(address))
+                .findFirst()
+                .map(object -> new Entry(path, object.bytes(), 0, object.version()));
+    }
+
+    @Override
+    public String stamp(Entry entry) {
+        return entry.version();
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.zip.CRC32C;
 
 /** Tells versions of a file apart. Two different CRCs give 64 bits, and are fast before the JIT has done anything. */
 final class Fingerprint {
-    private static final int WHOLE_BYTES = 256 << 10;
+    static final int WHOLE_BYTES = 256 << 10;
     private static final int PROBES = 4;
     private static final int PROBE_BYTES = 16 << 10;
 

@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -76,8 +77,7 @@ final class FolderStore implements Store {
                 }
             }
         } else if (attributes.isRegularFile() && matches) {
-            found.add(new Entry(
-                    path, attributes.size(), attributes.lastModifiedTime().toMillis(), ""));
+            found.add(entryOf(path, attributes));
         } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
             try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
                 for (Path child : children) {
@@ -104,6 +104,35 @@ final class FolderStore implements Store {
             throw new ReckonException(USAGE, path + " is a link to a place outside the run's input, " + root + ".");
         }
         return real;
+    }
+
+    @Override
+    public Optional<Entry> find(String path) {
+        try {
+            return Optional.of(Files.readAttributes(confined(path), BasicFileAttributes.class))
+                    .filter(BasicFileAttributes::isRegularFile)
+                    .map(attributes -> entryOf(path, attributes));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Entry entryOf(String path, BasicFileAttributes attributes) {
+        return new Entry(path, attributes.size(), attributes.lastModifiedTime().toMillis(), "");
+    }
+
+    /** A tool can set the time of writing back, but not the time of the last change. */
+    @Override
+    public String stamp(Entry entry) {
+        try {
+            return new TreeMap<>(Files.readAttributes(root.resolve(entry.path()), "unix:ino,ctime,lastModifiedTime"))
+                    .values()
+                    .toString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Override

@@ -136,7 +136,7 @@ final class Glob {
         return true;
     }
 
-    private static List<String> namesOf(String text) {
+    static List<String> namesOf(String text) {
         List<String> names = new ArrayList<>(List.of(text.split("/")));
         if (text.isEmpty()
                 || text.startsWith("/")

@@ -11,6 +11,9 @@ public interface InputSite {
 
     Sample sample(SampleRequest request);
 
+    /** Those of the files that it has. */
+    List<Inspection.Found> inspect(Inspection inspection);
+
     /** @param root a folder or an {@code s3://} address */
     record SurveyRequest(String root, SourceSpec spec) {}
 

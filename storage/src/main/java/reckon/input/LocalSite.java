@@ -76,6 +76,12 @@ public final class LocalSite implements InputSite, AutoCloseable {
         });
     }
 
+    @Override
+    public List<Inspection.Found> inspect(Inspection inspection) {
+        Store store = stores.apply(inspection.root(), false);
+        return inspection.answer(store, entries -> check(inspection.root(), false, entries));
+    }
+
     /** Before the first byte is read, since even an error can quote a file. The warehouse needs no root. */
     private void check(String root, boolean published, List<Store.Entry> entries) {
         if (!published) {

@@ -1,9 +1,13 @@
 package reckon.input;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
@@ -12,12 +16,15 @@ import reckon.columns.Vectors;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
 import reckon.plan.Split;
+import reckon.plan.night.FileRead;
 
 /** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
 final class OpenSplit implements FileRows {
     private final List<Column> columns;
     private final Queries queries;
-    private final OpenFile file;
+    private final Pin pin;
+    private final HashedFile file;
+    private final Function<List<StoredColumn>, FileRows> everyRow;
     private final FileRows stored;
     private final int[] storedIndexes;
     private final @Nullable String[] constantSql;
@@ -33,6 +40,7 @@ final class OpenSplit implements FileRows {
             boolean cached) {
         this.columns = selection.columns();
         this.queries = queries;
+        this.pin = pin;
         storedIndexes = new int[columns.size()];
         constantSql = new String[columns.size()];
         constants = new Vector[columns.size()];
@@ -47,7 +55,7 @@ final class OpenSplit implements FileRows {
                         new StoredColumn(pin.positionOf(column.name(), column.type()), column.name(), column.type()));
             }
         }
-        file = store.open(pin.entry());
+        file = new HashedFile(store, pin.entry());
         try {
             if (!cached) {
                 file.bypassCache();
@@ -56,7 +64,9 @@ final class OpenSplit implements FileRows {
                     || selection.mayPass(column -> constantSql[column] == null
                             ? bounds.apply(storedIndexes[column])
                             : Optional.of(constant(column, 2)));
-            stored = Pieces.of(pin, file).rows(split, wanted, test, workspace, queries);
+            Pieces pieces = Pieces.of(pin, file);
+            everyRow = all -> pieces.rows(split, all, _ -> true, workspace, queries);
+            stored = pieces.rows(split, wanted, test, workspace, queries);
         } catch (RuntimeException e) {
             file.close();
             throw e;
@@ -88,6 +98,31 @@ final class OpenSplit implements FileRows {
             constants[column] = constant;
         }
         return Vectors.repeat(constant, 0, count);
+    }
+
+    /** Goes over the split again. Of the columns that come from its path, those that the scan reads count. */
+    void sampleWholeRows(SmallestHashes into, Predicate<String> isFilename) {
+        List<Vector> keys = IntStream.range(0, columns.size())
+                .boxed()
+                .filter(column -> constantSql[column] != null
+                        && pin.constants()
+                                .containsKey(Layout.keyOf(columns.get(column).name()))
+                        && !isFilename.test(columns.get(column).name()))
+                .sorted(Comparator.comparing(
+                        column -> Layout.keyOf(columns.get(column).name())))
+                .map(column -> constant(column, 1))
+                .toList();
+        if (pin.file().rows() > 0) {
+            WholeRows.sample(pin, keys, everyRow, into);
+        }
+    }
+
+    /** @param whole whether to hash the bytes that nothing needed too, unless the store has a version of them */
+    FileRead hashed(boolean whole) {
+        if (whole && !file.isVersioned()) {
+            file.readRest();
+        }
+        return file.soFar();
     }
 
     void checkUnchanged() {

@@ -69,6 +69,10 @@ final class Pins {
                 source.spec().format(), pinned, modifiedMillis, layout, constants, Boolean.parseBoolean(entry(UNION)));
     }
 
+    boolean isFilename(String column) {
+        return column.equalsIgnoreCase(source.dialect().get(FILENAME));
+    }
+
     private static Layout decode(String json) {
         if (DECODED.size() > MAX_DECODED) {
             DECODED.clear();

@@ -18,6 +18,8 @@ public interface RemoteSite {
 
     CompletableFuture<Optional<Sample>> sample(SampleRequest request);
 
+    CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection);
+
     /** Tells a machine that is slow to answer from one that is paused or cut off. It may block for a moment. */
     boolean sendsHeartbeats();
 }

@@ -1,7 +1,10 @@
 package reckon.input;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
@@ -10,12 +13,19 @@ import reckon.columns.RowFilter;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec.Format;
 import reckon.plan.Split;
+import reckon.plan.night.FileRead;
+import reckon.plan.night.RowSample;
+import reckon.plan.night.Scanned;
 
 /** Reads a task's splits in their order, and gives the rows that pass every filter. */
 public final class Scanner implements BatchStream {
     /** Windows grow as the filters prove selective, so that about this many rows pass. */
     private static final int BATCH_ROWS = 1 << 14;
+
+    /** Up to this size, a source's Parquet files are hashed whole, with the columns that nothing reads. */
+    private static final long SMALL_SOURCE_BYTES = 32 << 20;
 
     private final Store store;
     private final Source source;
@@ -25,6 +35,8 @@ public final class Scanner implements BatchStream {
     private final Queries queries;
     private final boolean cached;
     private final Workspace workspace = Workspace.acquire();
+    private final Optional<RowSampler> sampler;
+    private final List<FileRead> reads = new ArrayList<>();
     private boolean closed;
     private int position;
     private @Nullable OpenSplit current;
@@ -43,6 +55,7 @@ public final class Scanner implements BatchStream {
         this.queries = queries;
         this.cached = cached;
         pins = new Pins(source);
+        sampler = RowSampler.ifAsked(source, splits, selection.outputs());
     }
 
     /**
@@ -78,6 +91,16 @@ public final class Scanner implements BatchStream {
         return inputRows + skippedRows;
     }
 
+    /** What it has read so far, of the source with this index in the plan. */
+    public Scanned scanned(int index) {
+        // A scan under a limit stops in the middle of a split.
+        Stream<FileRead> unfinished = Stream.ofNullable(current).map(split -> split.hashed(false));
+        return new Scanned(
+                index,
+                Stream.concat(reads.stream(), unfinished).toList(),
+                sampler.map(RowSampler::sample).orElse(RowSample.NONE));
+    }
+
     @Override
     public @Nullable Batch next() {
         while (position < splits.size()) {
@@ -104,6 +127,11 @@ public final class Scanner implements BatchStream {
         try {
             rows = split.advance(windowRows());
             batch = rows == 0 ? null : selection.apply(split, rows);
+            if (rows == 0) {
+                finish(split);
+            } else if (batch != null && sampler.isPresent()) {
+                sampler.get().add(batch);
+            }
         } finally {
             // If the file was rewritten under us, that is the cause of any other failure.
             split.checkUnchanged();
@@ -117,6 +145,13 @@ public final class Scanner implements BatchStream {
             position++;
         }
         return batch;
+    }
+
+    private void finish(OpenSplit split) {
+        sampler.flatMap(RowSampler::whole).ifPresent(whole -> split.sampleWholeRows(whole, pins::isFilename));
+        reads.add(split.hashed(source.spec().format() == Format.PARQUET
+                && splits.get(position).firstPiece() == 0
+                && source.fields().stream().mapToLong(Source.Field::bytes).sum() <= SMALL_SOURCE_BYTES));
     }
 
     private int windowRows() {
@@ -141,6 +176,9 @@ public final class Scanner implements BatchStream {
     public void close() {
         try (OpenSplit _ = current;
                 OpenSplit _ = following) {
+            if (current != null) {
+                reads.add(current.hashed(false));
+            }
             current = null;
             following = null;
             position = splits.size();

@@ -45,6 +45,11 @@ final class Selection implements PieceTest {
         return columns;
     }
 
+    /** The columns of the batches that it gives. */
+    List<Column> outputs() {
+        return Arrays.stream(outputs).mapToObj(columns::get).toList();
+    }
+
     @Override
     public boolean mayPass(IntFunction<Optional<Vector>> bounds) {
         for (int filter = 0; filter < filters.size(); filter++) {

@@ -2,6 +2,7 @@ package reckon.input;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -21,6 +22,12 @@ interface Store {
 
     /** The files that match any of the globs, each once, sorted by path. */
     List<Entry> list(List<Glob> globs);
+
+    /** The file of exactly this path. */
+    Optional<Entry> find(String path);
+
+    /** The identity and times of this copy of a file. While they stand, so does its content. */
+    String stamp(Entry entry);
 
     /** Throws {@link Failures.Changed}, here or at a read, if the file is no longer the entry's. */
     OpenFile open(Entry entry);

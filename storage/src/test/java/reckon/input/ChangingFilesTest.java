@@ -127,7 +127,10 @@ class ChangingFilesTest extends InputFixture {
     private List<String> scanFailingAt(Source source, AtomicInteger calls, int failing) {
         Store folder = new FolderStore(input.root);
         Store store = (Store) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, _, open) -> {
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, asked, open) -> {
+                    if (!asked.getName().equals("open")) {
+                        return asked.invoke(folder, open);
+                    }
                     OpenFile file = folder.open((Store.Entry) open[0]);
                     return Proxy.newProxyInstance(
                             getClass().getClassLoader(), new Class<?>[] {OpenFile.class}, (_, method, arguments) -> {

@@ -199,6 +199,11 @@ class MachinesTest extends InputFixture {
         }
 
         @Override
+        public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
+            return CompletableFuture.completedFuture(Optional.of(List.of()));
+        }
+
+        @Override
         public boolean sendsHeartbeats() {
             return beating;
         }

@@ -1,0 +1,101 @@
+package reckon.planner.rewrite;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.Pipeline;
+import reckon.plan.Rel;
+
+/**
+ * Whether a pipeline's own earlier tables decide which rows it numbers: by an anti join, a test of a joined column, or a
+ * comparison with their latest value. To read them is not enough. A pipeline that only carries a balance forward, or
+ * takes up yesterday's held rows again, would bill a night twice like any other.
+ */
+public final class LeavesOutBilled {
+    /** Where an operator's rows come from, and whether the earlier tables have thinned them out. */
+    private record Flow(boolean earlier, boolean input, boolean thinned) {
+        static final Flow NONE = new Flow(false, false, false);
+
+        Flow with(Flow other) {
+            return new Flow(earlier || other.earlier, input || other.input, thinned || other.thinned);
+        }
+    }
+
+    private final IntPredicate isOwnTable;
+    private final Map<String, Flow> steps = new HashMap<>();
+    private final Set<Column> fromEarlier = new HashSet<>();
+    private Flow numbered = Flow.NONE;
+
+    private LeavesOutBilled(IntPredicate isOwnTable) {
+        this.isOwnTable = isOwnTable;
+    }
+
+    /** @param isOwnTable whether the source of that index is tables that this pipeline published before */
+    public static boolean in(Pipeline pipeline, IntPredicate isOwnTable) {
+        LeavesOutBilled walk = new LeavesOutBilled(isOwnTable);
+        boolean thinsAnOutput = false;
+        for (Pipeline.Step step : DropUnreadViews.keptSteps(pipeline)) {
+            Flow flow = walk.visit(step.body());
+            walk.steps.put(step.name(), flow);
+            thinsAnOutput |= flow.thinned() && step.role() == Pipeline.Role.OUTPUT;
+        }
+        return walk.numbered.input() ? walk.numbered.thinned() : thinsAnOutput;
+    }
+
+    private Flow visit(Rel rel) {
+        List<Flow> inputs = rel.inputs().stream().map(this::visit).toList();
+        Flow flow = inputs.stream().reduce(Flow.NONE, Flow::with);
+        boolean thins = false;
+        switch (rel) {
+            case Rel.Scan scan ->
+                flow = new Flow(isOwnTable.test(scan.source()), !isOwnTable.test(scan.source()), false);
+            case Rel.Read read -> {
+                flow = Objects.requireNonNull(steps.get(read.step()));
+                follow(read.assignments());
+            }
+            case Rel.Project project -> follow(project.assignments());
+            case Rel.Aggregate aggregate ->
+                aggregate.calls().stream()
+                        .filter(call -> call.arguments().stream().anyMatch(argument -> isEarlier(argument.reads())))
+                        .forEach(call -> fromEarlier.add(call.result()));
+            case Rel.Filter filter -> thins = isEarlier(filter.predicate().reads());
+            case Rel.Join join -> thins = thins(join, inputs.getLast());
+            case Rel.Opaque _ -> thins = flow.earlier();
+            case Rel.Numbering _ -> numbered = numbered.with(flow);
+            case Rel.Values _, Rel.Window _, Rel.Dedup _, Rel.Union _, Rel.Limit _, Rel.Unnest _ -> {}
+            case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
+        }
+        if (flow.earlier() && !flow.input()) {
+            fromEarlier.addAll(rel.columns());
+        }
+        return flow.with(new Flow(false, false, thins && flow.input()));
+    }
+
+    private boolean thins(Rel.Join join, Flow right) {
+        if (join.mark() != null && right.earlier()) {
+            fromEarlier.add(join.mark());
+        }
+        return switch (join.kind()) {
+            case ANTI -> right.earlier();
+            case INNER, SEMI -> isEarlier(join.condition().reads());
+            case LEFT, FULL, MARK, SINGLE -> false;
+        };
+    }
+
+    private void follow(List<Assignment> assignments) {
+        assignments.stream()
+                .filter(assignment -> isEarlier(assignment.value().reads()))
+                .forEach(assignment -> fromEarlier.add(assignment.column()));
+    }
+
+    private boolean isEarlier(Collection<Column> columns) {
+        return columns.stream().anyMatch(fromEarlier::contains);
+    }
+}

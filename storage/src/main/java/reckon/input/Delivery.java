@@ -1,0 +1,157 @@
+package reckon.input;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ExpectedFile;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
+import reckon.plan.night.InputRecord;
+
+/** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
+public final class Delivery {
+    /** Nothing in plain text marks its end, so a file that was written more recently than this may still grow. */
+    private static final Duration QUIET = Duration.ofSeconds(3);
+    /** A file that ends where a writer's buffer would is more likely to be unfinished. */
+    private static final Duration QUIET_AFTER_A_BLOCK = Duration.ofSeconds(12);
+
+    private static final int BLOCK_BYTES = 1 << 10;
+    private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
+    private static final int MAX_NAMED = 1_000;
+
+    private final InputFiles files;
+    private final SortedMap<String, ExpectedFile> expected = new TreeMap<>();
+    private final Map<String, Long> found = new HashMap<>();
+
+    /** @param list empty if none was given */
+    public Delivery(InputFiles files, List<ExpectedFile> list) {
+        this.files = files;
+        for (ExpectedFile file : list) {
+            String path = plain(file.path());
+            ExpectedFile other = expected.put(path, file);
+            if (other != null && !Objects.equals(other.bytes(), file.bytes())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different sizes.");
+            }
+        }
+    }
+
+    /** Looks for the markers before any source is listed, or one could arrive in between and vouch for a short list. */
+    public void foresee(List<SourceSpec> specs) {
+        List<Glob> globs = specs.stream()
+                .filter(spec -> !spec.published())
+                .flatMap(spec -> Glob.allOf(spec).stream())
+                .toList();
+        found.putAll(files.sizesOf(expected.keySet().stream()
+                .filter(path -> globs.stream().noneMatch(glob -> glob.matches(path)))
+                .toList()));
+    }
+
+    /** For a pipeline that could not be bound. A file that is missing or short is the likely cause, and comes first. */
+    public void requireListedFiles() {
+        found.putAll(files.sizesOf(expected.keySet()));
+        refuse(shortcomings());
+    }
+
+    public void requireAsListed(List<Source> sources) {
+        InputRecord.pinnedFiles(sources).forEach((path, file) -> found.put(path, file.bytes()));
+        List<String> faults = shortcomings();
+        sources.stream()
+                .filter(this::isListed)
+                .flatMap(source -> source.files().stream())
+                .map(PinnedFile::path)
+                .filter(path -> !expected.containsKey(path))
+                .distinct()
+                .forEach(path -> faults.add(path + " is not in the list"));
+        refuse(faults);
+    }
+
+    /** Whether the list says which files this source has. */
+    public boolean isListed(Source source) {
+        List<Glob> globs = source.spec().published() ? List.of() : Glob.allOf(source.spec());
+        return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
+    }
+
+    /** Waits until every plain CSV file whose size is not listed has been quiet, and refuses one that grows meanwhile. */
+    public void requireFinished(List<Source> sources) {
+        SortedMap<String, Long> fresh = new TreeMap<>();
+        long waitMillis = 0;
+        for (Source source : sources) {
+            if (source.spec().format() == SourceSpec.Format.CSV) {
+                Map<String, Long> written = InputFiles.writtenMillis(source);
+                for (PinnedFile file : source.files()) {
+                    long left = quietLeft(file, written.getOrDefault(file.path(), 0L));
+                    if (left > 0) {
+                        fresh.put(file.path(), file.bytes());
+                        waitMillis = Math.max(waitMillis, left);
+                    }
+                }
+            }
+        }
+        try {
+            Thread.sleep(waitMillis);
+        } catch (InterruptedException e) {
+            throw Parallel.interrupted(e);
+        }
+        Map<String, Long> now = files.sizesOf(fresh.keySet());
+        fresh.forEach((path, bytes) -> {
+            if (!bytes.equals(now.getOrDefault(path, bytes))) {
+                throw new ReckonException(
+                        DATA,
+                        "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
+                                .formatted(path, bytes, now.get(path)));
+            }
+        });
+    }
+
+    private long quietLeft(PinnedFile file, long writtenMillis) {
+        if (listedBytes(file.path()) != null || COMPRESSED.matcher(file.path()).find()) {
+            return 0;
+        }
+        long quiet = (file.bytes() > 0 && file.bytes() % BLOCK_BYTES == 0 ? QUIET_AFTER_A_BLOCK : QUIET).toMillis();
+        return Math.min(quiet, writtenMillis + quiet - System.currentTimeMillis());
+    }
+
+    private @Nullable Long listedBytes(String path) {
+        ExpectedFile file = expected.get(path);
+        return file == null ? null : file.bytes();
+    }
+
+    private List<String> shortcomings() {
+        List<String> faults = new ArrayList<>();
+        expected.forEach((path, file) -> {
+            Long bytes = found.get(path);
+            if (bytes == null) {
+                faults.add(path + " is missing");
+            } else if (file.bytes() != null && !file.bytes().equals(bytes)) {
+                faults.add(path + " has " + bytes + " bytes instead of " + file.bytes());
+            }
+        });
+        return faults;
+    }
+
+    private void refuse(List<String> faults) {
+        if (!faults.isEmpty()) {
+            throw new ReckonException(
+                    DATA,
+                    "The input under " + files.root() + " is not as --expect lists it:\n  "
+                            + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
+                            + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""));
+        }
+    }
+
+    private static String plain(String listed) {
+        return String.join("/", Glob.namesOf(listed));
+    }
+}

@@ -1,0 +1,129 @@
+package reckon.input;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import reckon.parquet.RandomAccess;
+import reckon.plan.night.FileRead;
+
+/**
+ * The CRC-32C of the parts of a file that were read. A CRC is linear, so each part is summed where it was read, while
+ * it is in the processor's cache, and the order, sizes and repeats of the reads do not matter.
+ */
+final class ReadHash {
+    private static final int BUFFER_BYTES = 1 << 20;
+    /** Polynomials are written as CRC-32C writes them, with the constant term in the highest bit. */
+    private static final int POLYNOMIAL = 0x82F63B78;
+
+    private static final int ONE = 1 << 31;
+    /** What multiplies a CRC as 1, 2, 4, ... more bytes follow. */
+    private static final int[] SHIFTS = shifts();
+
+    private final long fileBytes;
+    private final CRC32C part = new CRC32C();
+    private final NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+    private int crc;
+
+    ReadHash(long fileBytes) {
+        this.fileBytes = fileBytes;
+    }
+
+    /** Whether the file has the bytes that were read then. It reads just those. */
+    static boolean matches(FileRead read, RandomAccess file) {
+        ReadHash hash = new ReadHash(file.size());
+        long start = 0;
+        for (int i = 0; i < read.extents().length; i += 2) {
+            start += read.extents()[i];
+            hash.read(file, start, start + read.extents()[i + 1]);
+            start += read.extents()[i + 1];
+        }
+        return hash.crc == read.crc();
+    }
+
+    static long bytesOf(FileRead read) {
+        long bytes = 0;
+        for (int i = 1; i < read.extents().length; i += 2) {
+            bytes += read.extents()[i];
+        }
+        return bytes;
+    }
+
+    void read(RandomAccess file, long start, long end) {
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - start));
+        for (long at = start; at < end; at += buffer.limit()) {
+            file.read(at, buffer.clear().limit((int) Math.min(buffer.capacity(), end - at)));
+            add(at, buffer.flip());
+        }
+    }
+
+    /** Reads what was not read yet. */
+    void complete(RandomAccess file) {
+        long at = 0;
+        for (Map.Entry<Long, Long> known : new TreeMap<>(endsByStart).entrySet()) {
+            read(file, at, known.getKey());
+            at = known.getValue();
+        }
+        read(file, at, fileBytes);
+    }
+
+    /** @param bytes the file's from that offset on, between position and limit */
+    void add(long offset, ByteBuffer bytes) {
+        long end = offset + bytes.remaining();
+        Map.Entry<Long, Long> before = endsByStart.floorEntry(offset);
+        long first = before != null && before.getValue() >= offset ? before.getKey() : offset;
+        NavigableMap<Long, Long> touched = endsByStart.subMap(first, true, end, true);
+        long at = offset;
+        for (Map.Entry<Long, Long> known : touched.entrySet()) {
+            sum(bytes, offset, at, known.getKey());
+            at = Math.max(at, known.getValue());
+        }
+        sum(bytes, offset, at, end);
+        touched.clear();
+        endsByStart.put(first, Math.max(at, end));
+    }
+
+    FileRead result(String path, String stamp) {
+        long[] extents = new long[2 * endsByStart.size()];
+        int count = 0;
+        long at = 0;
+        for (Map.Entry<Long, Long> range : endsByStart.entrySet()) {
+            extents[count++] = range.getKey() - at;
+            extents[count++] = range.getValue() - range.getKey();
+            at = range.getValue();
+        }
+        return new FileRead(path, stamp, extents, crc);
+    }
+
+    private void sum(ByteBuffer bytes, long offset, long start, long end) {
+        if (start >= end) {
+            return;
+        }
+        part.reset();
+        part.update(bytes.slice(bytes.position() + (int) (start - offset), (int) (end - start)));
+        int term = (int) part.getValue();
+        for (long following = fileBytes - end; following != 0; following &= following - 1) {
+            term = multiply(term, SHIFTS[Long.numberOfTrailingZeros(following)]);
+        }
+        crc ^= term;
+    }
+
+    private static int multiply(int first, int second) {
+        int product = 0;
+        for (int bits = first, shifted = second; bits != 0; bits <<= 1) {
+            product ^= shifted & (bits >> 31);
+            shifted = (shifted >>> 1) ^ (POLYNOMIAL & -(shifted & 1));
+        }
+        return product;
+    }
+
+    private static int[] shifts() {
+        int[] shifts = new int[Long.SIZE];
+        shifts[0] = ONE >>> Byte.SIZE;
+        for (int i = 1; i < shifts.length; i++) {
+            shifts[i] = multiply(shifts[i - 1], shifts[i - 1]);
+        }
+        return shifts;
+    }
+}

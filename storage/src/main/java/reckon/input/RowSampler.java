@@ -1,0 +1,148 @@
+package reckon.input;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.Hashes;
+import reckon.plan.Column;
+import reckon.plan.Lists;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.plan.Type;
+import reckon.plan.night.RowSample;
+import reckon.plan.night.Sketch;
+
+/** Takes one scan's part of a {@link RowSample}, from the batches that it gives anyway. */
+public final class RowSampler {
+    private static final String DEPTH = "sample";
+    /** A worker decodes only its own files of a plan, so it cannot add them up. */
+    private static final String ROWS = "sample.rows";
+
+    private static final int SINGLE_COLUMNS = 4;
+    /** A task reports so many times its share of a sketch, so that thousands of them send the leader little. */
+    private static final int SPARE = 3;
+
+    private static final int NAME_DIGITS = 12;
+    private static final Set<Type.Kind> INTEGERS =
+            EnumSet.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT);
+
+    /** How much of a source's rows is sampled. */
+    public enum Depth {
+        /** What the scans give. */
+        SCANNED,
+        /** Also every stored column of every row, which takes a second pass over each split. */
+        WHOLE
+    }
+
+    private final List<Column> columns;
+    private final List<Integer> sampled;
+    private final SmallestHashes scanned;
+    private final SortedMap<Integer, SmallestHashes> single = new TreeMap<>();
+    private final @Nullable SmallestHashes whole;
+
+    private RowSampler(Source source, List<Split> splits, List<Column> columns, Depth depth) {
+        this.columns = columns;
+        Pins pins = new Pins(source);
+        sampled = IntStream.range(0, columns.size())
+                .boxed()
+                .filter(index -> !pins.isFilename(columns.get(index).name()))
+                .sorted(Comparator.comparing(this::nameOf))
+                .toList();
+        double share = shareOf(source, splits);
+        scanned = sketchOf(RowSample.SCANNED_HASHES, share);
+        whole = depth == Depth.WHOLE ? sketchOf(RowSample.WHOLE_HASHES, share) : null;
+        // The columns that take the most room tell the most about a row.
+        sampled.stream()
+                .sorted(Comparator.comparingLong(
+                        index -> -source.storedBytes(columns.get(index).name())))
+                .limit(SINGLE_COLUMNS)
+                .forEach(index -> single.put(index, sketchOf(RowSample.COLUMN_HASHES, share)));
+    }
+
+    /** The source, with the wish that its scans sample it. */
+    public static Source ask(Source source, Depth depth) {
+        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
+        dialect.put(DEPTH, depth.name());
+        dialect.put(ROWS, Long.toString(source.rows()));
+        return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    /**
+     * Equal for sources whose whole rows can be compared.
+     *
+     * @param read the source with only the fields that its pipeline reads
+     */
+    public static String fieldsOf(Source source, Source read) {
+        Pin first = new Pins(source).get(0);
+        return shortHash(source.spec().format()
+                + source.fields().stream()
+                        .filter(field -> read.fields().contains(field)
+                                || !first.constants().containsKey(Layout.keyOf(field.name())))
+                        .map(field -> Layout.keyOf(field.name()))
+                        .sorted()
+                        .collect(joining(",")));
+    }
+
+    static Optional<RowSampler> ifAsked(Source source, List<Split> splits, List<Column> columns) {
+        return Optional.ofNullable(source.dialect().get(DEPTH))
+                .map(depth -> new RowSampler(source, splits, columns, Depth.valueOf(depth)));
+    }
+
+    void add(Batch batch) {
+        scanned.add(Hashes.ofRows(new Batch(batch.rows(), Lists.map(sampled, batch::vector))));
+        single.forEach(
+                (index, values) -> values.add(Hashes.ofRows(new Batch(batch.rows(), List.of(batch.vector(index))))));
+    }
+
+    /** Where whole rows go, if they are asked for. */
+    Optional<SmallestHashes> whole() {
+        return Optional.ofNullable(whole);
+    }
+
+    RowSample sample() {
+        SortedMap<String, Sketch> values = new TreeMap<>();
+        single.forEach((index, hashes) -> values.put(nameOf(index), hashes.sketch()));
+        String all = shortHash(sampled.stream().map(this::nameOf).collect(joining(",")));
+        return new RowSample(
+                whole == null ? null : whole.sketch(),
+                new TreeMap<>(sampled.isEmpty() ? Map.of() : Map.of(all, scanned.sketch())),
+                values);
+    }
+
+    /** Integers hash alike whatever their width. */
+    private String nameOf(int index) {
+        Column column = columns.get(index);
+        return Layout.keyOf(column.name())
+                + (INTEGERS.contains(column.type().kind())
+                        ? ""
+                        : " " + column.type().sql());
+    }
+
+    private static String shortHash(String text) {
+        return DigestUtils.sha256Hex(text).substring(0, NAME_DIGITS);
+    }
+
+    private static SmallestHashes sketchOf(int size, double share) {
+        return new SmallestHashes((int) Math.min(size, size * (1.0 / 8 + SPARE * share)));
+    }
+
+    private static double shareOf(Source source, List<Split> splits) {
+        double rows = 0;
+        for (Split split : splits) {
+            Source.PinnedFile file = source.files().get(split.file());
+            rows += (double) file.rows() * (split.endPiece() - split.firstPiece()) / Math.max(1, file.pieces());
+        }
+        return rows / Math.max(1, Long.parseLong(source.dialect().getOrDefault(ROWS, "1")));
+    }
+}
