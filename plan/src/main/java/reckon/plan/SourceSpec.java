@@ -2,6 +2,7 @@ package reckon.plan;
 
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A call of read_parquet or read_csv, with its arguments evaluated.
@@ -11,6 +12,20 @@ import java.util.SortedMap;
  * @param published whether the globs name tables of earlier runs, relative to the warehouse, instead
  */
 public record SourceSpec(Format format, List<String> globs, SortedMap<String, String> options, boolean published) {
+    /** The option of a read_csv that gives not its rows, but those that store_rejects leaves out of them. */
+    public static final String REJECTS = "reject_errors";
+
+    public boolean listsRejects() {
+        return format == Format.CSV && options.containsKey(REJECTS);
+    }
+
+    /** The call whose rejects this one lists. */
+    public SourceSpec rejecting() {
+        SortedMap<String, String> others = new TreeMap<>(options);
+        others.remove(REJECTS);
+        return new SourceSpec(format, globs, others, published);
+    }
+
     public enum Format {
         PARQUET,
         CSV

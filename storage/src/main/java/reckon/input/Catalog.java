@@ -6,13 +6,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
+import reckon.input.csv.CsvSource;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -26,6 +29,7 @@ public final class Catalog implements AutoCloseable {
     private final Database database = new Database(List.of());
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
     private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
+    private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final List<Path> samples = new ArrayList<>();
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
@@ -61,7 +65,7 @@ public final class Catalog implements AutoCloseable {
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
     public synchronized void foresee(List<SourceSpec> specs) {
         List<SurveyRequest> requests = specs.stream()
-                .filter(this::isOnMachines)
+                .filter(spec -> isOnMachines(spec) && !spec.listsRejects())
                 .distinct()
                 .map(spec -> new SurveyRequest(input, spec))
                 .toList();
@@ -80,7 +84,28 @@ public final class Catalog implements AutoCloseable {
     }
 
     public synchronized Source pin(SourceSpec spec) {
-        return pinned.computeIfAbsent(spec, this::admit);
+        if (spec.listsRejects()) {
+            pin(spec.rejecting());
+        }
+        return pinned.computeIfAbsent(spec, spec.listsRejects() ? this::admitRejects : this::admit);
+    }
+
+    /** The binder's failure, with its cause if that lies in the files. */
+    public synchronized ReckonException explain(ReckonException failure, String sql) {
+        return BindingHints.add(failure, sql, csv.values());
+    }
+
+    private Source admitRejects(SourceSpec spec) {
+        boolean stores = new ReadOptions(spec.rejecting(), database).flag("store_rejects", false);
+        List<AgreedFile> files =
+                stores ? Objects.requireNonNull(csv.get(spec.rejecting())).rejects() : List.of();
+        ReadOptions none =
+                new ReadOptions(new SourceSpec(spec.format(), spec.globs(), new TreeMap<>(), false), database);
+        return new Source(
+                spec,
+                CsvSource.REJECT_FIELDS,
+                files.stream().map(AgreedFile::file).toList(),
+                Pins.dialectOf(files, none, false));
     }
 
     private Source admit(SourceSpec spec) {
@@ -96,9 +121,17 @@ public final class Catalog implements AutoCloseable {
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
         }
         List<Source.Field> partitions = HivePartitions.fieldsOf(files, options, database);
+
+        List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
+        if (spec.format() == SourceSpec.Format.CSV) {
+            CsvAdmission admission = new CsvAdmission(files, fields);
+            admission.check(options);
+            csv.put(spec, admission);
+            files = admission.files();
+        }
         return new Source(
                 spec,
-                SharedFields.of(spec.format(), files, surveys, partitions, options),
+                fields,
                 files.stream().map(AgreedFile::file).toList(),
                 Pins.dialectOf(files, options, !partitions.isEmpty()));
     }

@@ -10,6 +10,9 @@ public interface FileRows extends AutoCloseable {
     /** A wanted column at some ascending rows of the window. Each is read at most once a window. */
     Vector read(int column, int[] rows, int count);
 
+    /** Fails if one of these rows of the window has a value that must fit its type, read or not, and does not. */
+    default void check(int[] rows, int count) {}
+
     /** The rows that are in no window, since their bounds show that none of them is wanted. */
     default long skippedRows() {
         return 0;

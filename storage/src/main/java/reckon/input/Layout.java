@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import reckon.input.csv.CsvDialect;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -15,7 +16,7 @@ import reckon.sql.Sql;
 /**
  * The columns of some files, in their order there, and how those files are read.
  *
- * @param options arguments for DuckDB's reader, as constant SQL
+ * @param options for Parquet, arguments for DuckDB's reader, as constant SQL; for CSV, why columns are text
  * @param csv null for Parquet
  */
 public record Layout(

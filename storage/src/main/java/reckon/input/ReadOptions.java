@@ -14,9 +14,10 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
+import reckon.plan.Type;
 
 /** The named arguments of a reader, under their usual names. Those that we cannot honour are refused here. */
-final class ReadOptions {
+public final class ReadOptions {
     private static final Set<String> OF_THE_SOURCE =
             Set.of("filename", "hive_partitioning", "hive_types", "hive_types_autocast", "union_by_name");
     private static final Set<String> OF_PARQUET = Set.of("binary_as_string");
@@ -45,6 +46,7 @@ final class ReadOptions {
             "quote",
             "sample_size",
             "skip",
+            "store_rejects",
             "strict_mode",
             "thousands",
             "timestampformat",
@@ -79,16 +81,21 @@ final class ReadOptions {
                 values.put(name, value);
             } else if (!WITHOUT_EFFECT.contains(name) && !(name.equals("ignore_errors") && !isTrue(value))) {
                 String reader = spec.format() == Format.CSV ? "read_csv" : "read_parquet";
-                throw new ReckonException(USAGE, "The option " + given + " of " + reader + " is not supported.");
+                throw new ReckonException(
+                        USAGE,
+                        "The option " + given + " of " + reader + " is not supported."
+                                + (spec.format() == Format.CSV && name.matches("ignore_errors|rejects_.*")
+                                        ? " With store_rejects = true, bad rows go to the table reject_errors."
+                                        : ""));
             }
         });
     }
 
-    boolean has(String name) {
+    public boolean has(String name) {
         return values.containsKey(name);
     }
 
-    boolean flag(String name, boolean otherwise) {
+    public boolean flag(String name, boolean otherwise) {
         String value = values.get(name);
         return value == null ? otherwise : isTrue(value);
     }
@@ -97,21 +104,34 @@ final class ReadOptions {
         return Boolean.parseBoolean(database.text("CAST(" + value + " AS BOOLEAN)"));
     }
 
-    String text(String name, String otherwise) {
+    public String text(String name, String otherwise) {
         String value = values.get(name);
         return value == null ? otherwise : answers.computeIfAbsent(value, database::text);
     }
 
-    boolean isList(String name) {
+    public boolean isList(String name) {
         return has(name) && database.text("typeof(" + values.get(name) + ")").endsWith("]");
     }
 
     /** An option that is one text or a list of them. */
-    List<String> texts(String name) {
+    public List<String> texts(String name) {
         if (!isList(name)) {
             return has(name) ? List.of(text(name, "")) : List.of();
         }
         return database.rows("SELECT unnest(" + values.get(name) + ")").stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
+    public List<Type> types(String name) {
+        return texts(name).stream().map(database::type).toList();
+    }
+
+    /** The words that normalize_names does not leave as a name. */
+    public List<String> keywords() {
+        return database
+                .rows("SELECT keyword_name FROM duckdb_keywords() WHERE keyword_category <> 'column_name'")
+                .stream()
                 .map(List::getFirst)
                 .toList();
     }
@@ -129,7 +149,7 @@ final class ReadOptions {
     }
 
     /** An option like {@code {id: 'BIGINT'}}, or nothing if it was not given. */
-    List<Source.Field> fields(String name) {
+    public List<Source.Field> fields(String name) {
         List<Source.Field> fields = new ArrayList<>();
         String value = values.get(name);
         if (value != null) {

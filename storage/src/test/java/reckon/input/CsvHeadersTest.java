@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.ReckonException;
 
 /** In these files a slash is a line feed, a caret a carriage return and an at sign a byte-order mark. */
@@ -18,12 +19,13 @@ class CsvHeadersTest extends InputFixture {
             delimiter = '~',
             quoteCharacter = '`',
             value = {
-                "7,b/8,x/~columns={a: 'INT', b: 'TEXT'}~7, b/8, x",
-                "number,b/8,x/~columns={a: 'INT', b: 'TEXT'}~8, x",
+                "7,c/8,x/~columns={a: 'INT', b: 'TEXT'}~7, c/8, x",
+                "a,b,/x,y,/~filename=false~x, y, NULL",
                 "x,b/y,z/~columns={a: 'TEXT', b: 'TEXT'}&header=false~x, b/y, z",
-                "x,b/y,z/~columns={a: 'TEXT', b: 'TEXT'}&header=true~y, z",
+                "x,y/p,q/~columns={a: 'TEXT', b: 'TEXT'}&header=false&skip=1~p, q",
                 "Depot 7,/a,b/x,y/~columns={a: 'TEXT', b: 'TEXT'}~x, y",
-                "a,,/x,y,z/p,q,r/~columns={a: 'TEXT', b: 'TEXT', c: 'TEXT'}&header=true~x, y, z/p, q, r",
+                "Depot^7/a,b/1,2/3,4/~skip=2~1, 2/3, 4",
+                "a,b/,/ , /\"\",\"\"/,,,/x,y~filename=false~x, y",
                 "id,,/1,x,y/2,p,q/~all_varchar=true~1, x, y/2, p, q",
                 "id,,/x,y,z/~types={id: 'TEXT'}~x, y, z",
                 "id,,/x,y,z/~header=true~x, y, z",
@@ -36,7 +38,7 @@ class CsvHeadersTest extends InputFixture {
                 "Depot 7/a;b/1,5;2,5/3,5;4,5/~all_varchar=true~1,5, 2,5/3,5, 4,5",
                 "Depot 7^a,b^x,y^~skip=1~x, y",
                 "a,b^^/x,y^^/~filename=false~x, y",
-                "/a/x//y/~filename=false~x/NULL/y"
+                "/a/x//\"\"/y/~filename=false~x/NULL/y"
             })
     void everyRecordIsARowAndNoOtherLine(String text, String options, String rows) throws Exception {
         assertThat(read(text, options)).containsExactly(rows.split("/"));
@@ -51,18 +53,45 @@ class CsvHeadersTest extends InputFixture {
                 "NA,b/1,z/~columns={a: 'INT', b: 'TEXT'}&nullstr='NA'~a header or a record",
                 "id,,/x,y,z/p,q,r/~filename=false~a title or a header",
                 "Depot 7/a,b^1,2/3,4/~skip=1~carriage return",
-                "Depot^7/a,b/1,2/3,4/~skip=2~carriage return",
+                "id,,/x,y,z/1,2,3/~filename=false~a title or a header",
+                "7,b/8,x/~columns={a: 'INT', b: 'TEXT'}~a header or a record",
+                "1,none/2,3/~filename=false~a header or a record",
+                "id,weight/8,5/~columns={id: 'INT', amount: 'INT'}~amount",
+                "x,y/1,2/~columns={a: 'INT', b: 'INT'}&header=true~none of the columns a, b",
+                "Depot 7, Kiel/a,b/x,y/~columns={a: 'TEXT', b: 'TEXT'}~line 2: 'a,b' is the header",
+                "a,b/x,y/@a,b/p,q/~filename=false~line 3: it repeats the header",
+                "a,b,a/1,2,3/~types={a: 'INT'}~twice",
+                "<html>/<body>Not found/~filename=false~HTML",
+                "Error 503/~filename=false~all that it has",
+                "id,amo~filename=false~cut short",
+                "@/~filename=false~neither a header nor a record",
                 "a,b^1,2^3,4,5^6,7^~filename=false~3,4,5"
             })
     void aFirstLineThatMayHideARecordIsRefused(String text, String options, String cause) {
         assertFails(DATA, () -> read(text, options), "a.csv", cause);
     }
 
-    @Test
-    void anotherFileShowsWhichLineIsTheHeader() throws Exception {
-        input.write("a.csv", "Depot 7,,\na,b,c\n");
-        input.write("b.csv", "Depot 8,,\nc,b,a\n1,x,y\n");
-        assertThat(input.scan(input.pin("*.csv"))).hasSize(1);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "\n",
+                "id,amo",
+                "id",
+                "id\n",
+                "id,amount,no",
+                "Error 503, try again\n",
+                "Error\nTry again\n",
+                "\0\0\0"
+            })
+    void aFileThatIsNoDataIsNoEmptyDepot(String text) throws Exception {
+        input.write("a.csv", "id,amount\nx,y\n");
+        input.write("b.csv", text);
+        assertFails(DATA, () -> input.scan(input.pin("*.csv")), "b.csv");
+        assertFails(
+                DATA,
+                () -> input.scan(input.pin("*.csv", "columns", "{id: 'TEXT', amount: 'TEXT'}", "null_padding", "true")),
+                "b.csv");
     }
 
     @Test

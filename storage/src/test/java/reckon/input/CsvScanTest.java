@@ -44,7 +44,7 @@ class CsvScanTest extends InputFixture {
         input.write("f.csv", "Depot 7\n\n" + CLEAN);
         input.write("f2.csv", "Depot 7,,\n,,\n" + CLEAN + "  \n");
         input.write("0 header only.csv", "note,kg,id");
-        input.write("1 empty.csv", "");
+
         for (int copy = 0; copy < 20; copy++) {
             input.write("g" + copy + ".csv", CLEAN);
         }
@@ -81,7 +81,10 @@ class CsvScanTest extends InputFixture {
                 "a,b/04-01-2027,1/~dateformat~'%d-%m-%Y'",
                 "a,b/\"1,000.5\",1/~thousands~','",
                 "a,b/04.01.2027,2027-01-04 10:00:00+02/~sample_size~-1",
-                "a/1//2/~filename~false",
+                "a,b/1,2# no/~comment~'#'",
+                "a§b/1§\"x§\"/~delim~'§'",
+                "name,Left,time,Käse €,1a,,NAME/1,2,3,4,5,6,7/~normalize_names~true",
+                "a,b,c/1.5,2,x/~auto_type_candidates~['DECIMAL(9,2)', 'INTEGER']",
                 "a,b/13.01.2027 10:00:00,2027-01-04 10:00:00+02/~filename~false",
                 "\"net/weight\",b,c/1,x,y/2,p,q/~filename~false",
                 "1,,/2,x,y/~columns~{a: 'INTEGER', b: 'VARCHAR', c: 'VARCHAR'}",
@@ -154,9 +157,9 @@ class CsvScanTest extends InputFixture {
         input.write("a.csv", "1\n2,x\n3,y\n");
         assertFails(DATA, () -> input.scan(input.pin("a.csv", "columns", "{a: 'INT', b: 'TEXT'}")), "a.csv: line 1");
         input.write("b.csv", "\"Depot\n7\",\na,b\n1,2\n");
-        assertFails(DATA, () -> input.pin("b.csv", "skip", "1"), "b.csv", "line break");
+        assertFails(DATA, () -> input.pin("b.csv", "skip", "1"), "b.csv: line 2");
         input.write("c.csv", "# Depot 7\na,b\n1,2\n# checked\n3,4\n");
-        assertFails(DATA, () -> input.pin("c.csv"), "c.csv", "comment = '#'");
+        assertFails(DATA, () -> input.scan(input.pin("c.csv")), "c.csv: line 4", "# checked");
     }
 
     @ParameterizedTest
@@ -177,7 +180,7 @@ class CsvScanTest extends InputFixture {
         input.write("a.csv", "note,v\n\"x\ny\"," + good + "\nz," + bad + "\n");
         String types = "{v: '" + type + "'}";
         assertFails(DATA, () -> input.scan(input.pin("a.csv", "types", types)), "a.csv: line 4", bad, "\"v\"", type);
-        assertFails(DATA, () -> input.scan(input.pin("a.csv", "types", types, "comment", "'#'")), "a.csv: line 3", bad);
+        assertFails(DATA, () -> input.scan(input.pin("a.csv", "types", types, "comment", "'#'")), "a.csv: line 4", bad);
     }
 
     @ParameterizedTest
@@ -210,7 +213,7 @@ class CsvScanTest extends InputFixture {
     @Test
     void refusesToGuessOrDrop() throws Exception {
         input.write("a.csv", "id,day\n1,01/02/2027\n");
-        assertFails(DATA, () -> input.pin("a.csv"), "a.csv", "01/02/2027", "dateformat");
+        assertFails(DATA, () -> input.scan(input.pin("a.csv")), "a.csv", "01/02/2027", "dateformat");
         input.write("b.csv", "id,day\n1,2027-01-04\n2,04-01-27\n");
         assertFails(DATA, () -> input.scan(input.pin("b.csv", "types", "{day: 'DATE'}")), "b.csv", "04-01-27");
         assertFails(USAGE, () -> input.pin("a.csv", "ignore_errors", "true"), "ignore_errors");

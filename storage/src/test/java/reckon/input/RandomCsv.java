@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -99,8 +98,7 @@ final class RandomCsv {
 
     private Source.PinnedFile cut(Pin pin) {
         Source.PinnedFile file = pin.file();
-        boolean whole = file.path().endsWith(".gz")
-                || !Objects.requireNonNull(pin.layout().csv()).plain();
+        boolean whole = file.path().endsWith(".gz") || comments;
         int pieces = whole ? 1 : 1 + random.nextInt(6);
         return new Source.PinnedFile(file.path(), file.bytes(), file.fingerprint(), file.rows(), pieces, List.of());
     }
@@ -117,16 +115,19 @@ final class RandomCsv {
                     ? ""
                     : delimiter.repeat(names.size() - 1);
             lines.add("Depot 7" + padding);
-            lines.addAll(Collections.nCopies(random.nextInt(2), padding));
+            // Without declared names, only a blank line shows that it is no header.
+            lines.addAll(Collections.nCopies(options.contains("columns") ? random.nextInt(2) : 1, padding));
         }
         addNoise(lines);
         if (header) {
             Collections.shuffle(order, random);
             lines.add(line(order, delimiter));
         }
-        for (int record = pick(List.of(0, 1, 2, 3, 12)); record > 0; record--) {
+        for (int record = pick(List.of(header ? 0 : 4, 1, 2, 3, 12)); record > 0; record--) {
             List<String> values = names.stream().map(this::value).toList();
-            rows.add(Sql.commas(values, value -> value.isEmpty() ? "NULL" : value));
+            if (!values.stream().allMatch(String::isEmpty)) {
+                rows.add(Sql.commas(values, value -> value.isEmpty() ? "NULL" : value));
+            }
             lines.add(line(
                     order.stream().map(name -> values.get(names.indexOf(name))).toList(), delimiter));
             addNoise(lines);

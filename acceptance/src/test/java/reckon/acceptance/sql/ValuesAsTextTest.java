@@ -63,17 +63,33 @@ class ValuesAsTextTest {
                 "TIMESTAMP~%Y-%m-%d %H:%M:%S%z~2027-01-04 10:00:00+02",
                 "TIMESTAMP~%d/%m/%Y %H:%M %z~04/01/2027 10:00 -0230",
                 "TIMESTAMP~%Y-%m-%d %H:%M:%S %Z~2027-01-04 10:00:00 UTC",
-                "TIMESTAMP~%Z %Y-%m-%d %H:%M~Europe/Berlin 2027-01-04 10:00",
+                "TIMESTAMP~%Z %Y-%m-%d %H:%M~UTC 2027-01-04 10:00",
                 "TIMESTAMP~%Y-%-d-%-m %H:%M:%S~2027-01-04 10:00:00",
                 "TIMESTAMP~%Y-%m-%d %H:%S:%M~2027-01-04 10:01:02",
-                "TIMESTAMPTZ~%Y-%m-%d %H:%M:%S.%n%z~2027-01-04 10:01:02.123456789+02",
+                "TIMESTAMPTZ~%Y-%m-%d %H:%M:%S.%n%z~2027-01-04 10:01:02.123456000+02",
                 "TIMESTAMPTZ~%d/%m/%Y %H:%M~infinity",
-                "DATE~%Y-%m-%d %H:%M%z~2027-01-04 01:00+05",
+                "DATE~%Y-%m-%d %H:%M%z~2027-01-04 00:00+00",
                 "DATE~%Y-%-d-%-m~2027-01-04"
             })
     void aFormatReadsAsInDuckDb(String type, String format, String text) throws IOException {
-        String option = type.equals("DATE") ? "dateformat" : "timestampformat";
-        engine.check(reading(text, type, ", " + option + " = " + Sql.literal(format)), InProcess.OPTIONS);
+        engine.check(reading(text, type, format(type, format)), InProcess.OPTIONS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {
+                "TIMESTAMP~%Z %Y-%m-%d %H:%M~Europe/Berlin 2027-01-04 10:00",
+                "TIMESTAMPTZ~%Y-%m-%d %H:%M:%S.%n%z~2027-01-04 10:01:02.123456789+02",
+                "DATE~%Y-%m-%d %H:%M%z~2027-01-04 01:00+05"
+            })
+    void aFormatMayNotDropAPartOfTheValue(String type, String format, String text) throws IOException {
+        String sql = reading(text, type, format(type, format));
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContainingAll("line 2", text);
+    }
+
+    private static String format(String type, String format) {
+        return (type.equals("DATE") ? ", dateformat = " : ", timestampformat = ") + Sql.literal(format);
     }
 
     /** Stock DuckDB ignores the format, and reads the year 4. */
@@ -91,6 +107,8 @@ class ValuesAsTextTest {
             value = {
                 "INTEGER[]~[1, NULL]~[1, x]",
                 "DATE[]~[2027-02-28]~[2027-02-30]",
+                "DECIMAL(9,2)[]~[1.5,2]~[1.255]",
+                "TIMESTAMP[]~[2027-01-04 03:15:00]~[2027-01-04 03:15:00 PM]",
                 "MAP(INTEGER, INTEGER)~{1=2}~{1=x}"
             })
     void anElementThatDoesNotFitFails(String type, String good, String bad) throws IOException {

@@ -1,5 +1,6 @@
 package reckon.input.text;
 
+import java.util.Iterator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,9 +13,9 @@ public enum DayOrder {
     private static final Pattern YEAR_LAST = Pattern.compile(" *(\\d\\d?)[-/](\\d\\d?)[-/]\\d{4}");
 
     /** The order that the first number above 12 shows. It stops at a text that is no such date. */
-    public static DayOrder shownBy(Iterable<String> texts) {
-        for (String text : texts) {
-            Matcher date = YEAR_LAST.matcher(text);
+    public static DayOrder shownBy(Iterator<String> texts) {
+        while (texts.hasNext()) {
+            Matcher date = YEAR_LAST.matcher(texts.next());
             if (!date.lookingAt()) {
                 break;
             }

@@ -1,5 +1,6 @@
 package reckon.input.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.util.Locale;
@@ -22,12 +23,14 @@ public final class TextType {
             Pattern.compile("(?=.)(-?\\d+(\\.\\d+)? *\\p{Alpha}+ *)*+(-?\\d+:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?|ago)?");
 
     private final Type type;
+    private final Spelling spelling;
     private final byte point;
     private final boolean readsIso;
     private final Function<String, @Nullable Exact> reader;
 
     TextType(Type type, Spelling spelling, Strictness strictness) {
         this.type = type;
+        this.spelling = spelling;
         point = (byte) spelling.point();
         readsIso = TimeText.readsIso(type, spelling);
         reader = switch (type.kind()) {
@@ -61,6 +64,38 @@ public final class TextType {
     public Optional<Exact> read(String text) {
         boolean verbatim = type.kind() == Type.Kind.VARCHAR || type.kind() == Type.Kind.BLOB;
         return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
+    }
+
+    /** The {@link Exact#text} of the value, or another that {@link #cast} reads alike. Null if the text does not fit. */
+    public @Nullable String spell(String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        boolean asItIs = point == '.' && usual(bytes, 0, bytes.length) != UNUSUAL;
+        return asItIs ? text : read(text).map(Exact::text).orElse(null);
+    }
+
+    /** What may help if this text does not fit, as a sentence without its full stop. */
+    public Optional<String> advice(String text) {
+        boolean isDate = type.kind() == Type.Kind.DATE;
+        if (isDate || type.kind().name().startsWith("TIMESTAMP")) {
+            String format = isDate ? spelling.dateFormat() : spelling.timestampFormat();
+            if (!format.isEmpty()) {
+                return Optional.of("It is read in the format " + format);
+            }
+            return Optional.of(
+                    text.matches("\\s*\\d{4}-\\d\\d-\\d\\d.+")
+                            ? "Only a TIMESTAMP has a time, a TIMESTAMP_NS nanoseconds, and a TIMESTAMPTZ a zone such as +02 or Europe/Berlin"
+                            : isDate
+                                    ? "Give its format, as in dateformat = '%d/%m/%Y'"
+                                    : "Give its format, as in timestampformat = '%d/%m/%Y %H:%M'");
+        }
+        if (text.matches(".*\\d[eE]\\+?\\d+")) {
+            return Optional.of("A spreadsheet writes a long number so, and loses its last digits");
+        }
+        if (text.matches(".*\\d([, ']\\d|\\.\\d+\\.).*") || spelling.point() != '.') {
+            return Optional.of("The options decimal_separator and thousands say how numbers are written");
+        }
+        return Optional.of("A DECIMAL holds up to 38 digits exactly")
+                .filter(_ -> type.isFloatingPoint() && text.matches("[-.\\d]{8,}"));
     }
 
     /** What {@link #read} would store, many times faster, or {@link UsualValues#UNUSUAL} if that must be asked. */

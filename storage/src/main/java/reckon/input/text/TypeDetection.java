@@ -63,6 +63,20 @@ public final class TypeDetection {
         return Type.VARCHAR;
     }
 
+    /** Of texts whose type is VARCHAR, the first that makes it so. */
+    public String firstMisfit(List<String> texts) {
+        int typed = 0;
+        for (int untyped = texts.size(); untyped - typed > 1; ) {
+            int middle = Math.min(2 * typed + 1, (typed + untyped) / 2);
+            if (typeOf(texts.subList(0, middle)).equals(Type.VARCHAR)) {
+                untyped = middle;
+            } else {
+                typed = middle;
+            }
+        }
+        return texts.get(typed);
+    }
+
     /** Whether the text is a value of some type, or a code that looks like a number. */
     public boolean isValue(String text) {
         return lenient.stream().anyMatch(reader -> fits(reader, text)) || numbers.number(text.strip()) != null;

@@ -1,4 +1,6 @@
-package reckon.input;
+package reckon.input.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import reckon.parquet.RandomAccess;
 
@@ -8,27 +10,25 @@ import reckon.parquet.RandomAccess;
  * within the longest line allowed. Both neighbours of a cut find the same place. In a file that breaks those rules the
  * piece before the cut ends inside quotes, and fails.
  */
-final class CsvBoundaries {
+final class Boundaries {
     private static final int BLOCK_BYTES = 256 << 10;
 
     private final RandomAccess file;
-    private final CsvDialect dialect;
+    private final Syntax syntax;
+    private final int firstRecord;
     private byte[] block = {};
     private long blockStart;
 
-    CsvBoundaries(RandomAccess file, CsvDialect dialect) {
+    Boundaries(RandomAccess file, CsvDialect dialect) {
         this.file = file;
-        this.dialect = dialect;
+        syntax = dialect.syntax();
+        firstRecord = dialect.firstRecord();
     }
 
     /** Where a piece starts. Piece number {@code pieces} starts at the file's end. */
     long startOf(int piece, int pieces) {
         if (piece == 0 || piece == pieces) {
             return piece == 0 ? 0 : file.size();
-        }
-        long firstRecord = 0;
-        for (int line = 0; line < dialect.leadingLines(); line++) {
-            firstRecord = afterLineBreak(firstRecord);
         }
         long candidate = afterLineBreak(Math.max(firstRecord - 1, file.size() * piece / pieces));
         for (long quote = closingQuote(candidate); quote >= 0; quote = closingQuote(candidate)) {
@@ -39,7 +39,7 @@ final class CsvBoundaries {
 
     private long afterLineBreak(long from) {
         long at = from;
-        while (at < file.size() && byteAt(at) != '\n') {
+        while (at < file.size() && byteAt(at) != syntax.lineEnd()) {
             at++;
         }
         return Math.min(file.size(), at + 1);
@@ -47,15 +47,15 @@ final class CsvBoundaries {
 
     /** The quote that would end a field that is open here, or -1 if no field can be. */
     private long closingQuote(long from) {
-        long end = Math.min(file.size(), from + dialect.maxLineBytes());
+        int quote = syntax.quote();
+        long end = Math.min(file.size(), from + syntax.maxLineBytes());
         long at = from;
-        while (at < end && (byteAt(at) != '"' || byteAt(at + 1) == '"')) {
-            at += byteAt(at) == '"' ? 2 : 1;
+        while (at < end && (byteAt(at) != quote || byteAt(at + 1) == quote)) {
+            at += byteAt(at) == quote ? 2 : 1;
         }
         int next = byteAt(at + 1);
-        return at < end && (next == dialect.delimiter().charAt(0) || next == '\n' || next == '\r' || next == ' ')
-                ? at
-                : -1;
+        boolean ends = next == syntax.delimiter().getBytes(UTF_8)[0] || next == '\n' || next == '\r' || next == ' ';
+        return at < end && ends ? at : -1;
     }
 
     private int byteAt(long offset) {

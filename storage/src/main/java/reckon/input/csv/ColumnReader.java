@@ -1,0 +1,167 @@
+package reckon.input.csv;
+
+import static reckon.input.text.UsualValues.UNUSUAL;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import reckon.columns.BatchStream;
+import reckon.columns.Batches;
+import reckon.columns.Queries;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.input.text.Exact;
+import reckon.input.text.TextType;
+import reckon.parquet.Utf8;
+import reckon.plan.Json;
+import reckon.plan.Type;
+import reckon.sql.Sql;
+
+/** Converts one column of a window of records, at the rows that are asked for. */
+final class ColumnReader {
+    /** Is told of each row whose field does not fit. If it returns, the row's value means nothing. */
+    interface Misfits {
+        void add(int row, BadRecord record);
+    }
+
+    private final Records records;
+    private final CsvColumn column;
+    private final int position;
+    private final Type type;
+    private final TextType textType;
+    private final Queries queries;
+
+    ColumnReader(Records records, CsvColumn column, int position, Type type, Queries queries) {
+        this.records = records;
+        this.column = column;
+        this.position = position;
+        this.type = type;
+        this.queries = queries;
+        textType = TextType.of(type, column.spelling(), column.declared());
+    }
+
+    Vector read(int[] rows, int count, Misfits misfits) {
+        if (type.kind() == Type.Kind.VARCHAR) {
+            return texts(rows, count, misfits);
+        }
+        long[] values = new long[count];
+        boolean[] nulls = null;
+        int present = 0;
+        boolean allUsual = true;
+        for (int i = 0; i < count; i++) {
+            Field field = records.field(rows[i], position, column.neverNull());
+            if (field == null) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[i] = true;
+            } else {
+                values[i] = textType.usual(field.text, field.start, field.end);
+                allUsual &= values[i] != UNUSUAL;
+                present++;
+            }
+        }
+        if (present == 0) {
+            return Vectors.nulls(type, count);
+        }
+        Vector.Longs usual = new Vector.Longs(values, nulls);
+        return allUsual ? usual : withUnusual(rows, usual, misfits);
+    }
+
+    private Vector texts(int[] rows, int count, Misfits misfits) {
+        int bytes = 0;
+        for (int i = 0; i < count; i++) {
+            bytes += records.length(rows[i], position);
+        }
+        byte[] data = new byte[bytes];
+        int[] offsets = new int[count + 1];
+        boolean[] nulls = null;
+        for (int i = 0; i < count; i++) {
+            Field field = records.field(rows[i], position, column.neverNull());
+            if (field == null) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[i] = true;
+            }
+            offsets[i + 1] = field == null ? offsets[i] : field.copy(data, offsets[i]);
+        }
+        if (Utf8.firstInvalid(data, offsets, count) >= 0) {
+            for (int i = 0; i < count; i++) {
+                byte[] one = Arrays.copyOfRange(data, offsets[i], offsets[i + 1]);
+                if (Utf8.firstInvalid(one, new int[] {0, one.length}, 1) >= 0) {
+                    report(rows[i], misfits, " in the column " + Sql.identifier(column.name()) + CsvFile.NOT_UTF_8);
+                }
+            }
+        }
+        return new Vector.Bytes(data, offsets, nulls);
+    }
+
+    /** Each distinct unusual text is read once. */
+    private Vector withUnusual(int[] rows, Vector.Longs usual, Misfits misfits) {
+        long[] values = usual.values();
+        Map<String, Integer> numbers = new HashMap<>();
+        List<Exact> distinct = new ArrayList<>();
+        int[] positions = new int[values.length];
+        for (int i = 0; i < values.length; i++) {
+            positions[i] = values[i] != UNUSUAL
+                    ? -1
+                    : numbers.computeIfAbsent(textOf(rows[i]), text -> {
+                        Optional<Exact> value = text.contains("\ufffd") ? Optional.empty() : textType.read(text);
+                        value.ifPresent(distinct::add);
+                        return value.isPresent() ? distinct.size() - 1 : -1;
+                    });
+        }
+        Vector converted = distinct.isEmpty()
+                ? Vectors.nulls(type, values.length)
+                : Vectors.gatherOrNull(vectorOf(distinct), positions, values.length);
+        for (int i = 0; i < values.length; i++) {
+            if (values[i] == UNUSUAL) {
+                if (converted.isNull(i)) {
+                    report(rows[i], misfits, misfit(textOf(rows[i])));
+                }
+                values[i] = converted instanceof Vector.Longs longs ? longs.values()[i] : 0;
+            }
+        }
+        return converted instanceof Vector.Longs ? usual : converted;
+    }
+
+    private Vector vectorOf(List<Exact> values) {
+        List<BigInteger> stored =
+                values.stream().map(Exact::stored).filter(Objects::nonNull).toList();
+        if (stored.size() == values.size()) {
+            long[] low = stored.stream().mapToLong(BigInteger::longValue).toArray();
+            return Vectors.isWide(type)
+                    ? new Vector.Wides(
+                            low,
+                            stored.stream()
+                                    .mapToLong(
+                                            value -> value.shiftRight(Long.SIZE).longValue())
+                                    .toArray(),
+                            null)
+                    : new Vector.Longs(low, null);
+        }
+        String texts =
+                Json.TEXT.writeValueAsString(values.stream().map(Exact::text).toList());
+        String sql = "SELECT " + textType.cast("v") + " FROM (SELECT unnest(from_json(" + Sql.literal(texts)
+                + ", '[\"VARCHAR\"]')) AS v)";
+        try (BatchStream result = queries.query(sql, List.of(type))) {
+            return Batches.collect(result, List.of(type)).vector(0);
+        }
+    }
+
+    private String textOf(int row) {
+        return String.valueOf(records.field(row, position, column.neverNull()));
+    }
+
+    private String misfit(String text) {
+        return " does not fit the column " + Sql.identifier(column.name()) + " of type " + type
+                + textType.advice(text).map(advice -> ". " + advice).orElse("")
+                + (column.declared() ? "" : ". The type was detected; give another with the option types");
+    }
+
+    private void report(int row, Misfits misfits, String fault) {
+        misfits.add(row, records.describe(row, column.name(), BadRecord.shown(textOf(row)) + fault));
+    }
+}

@@ -1,0 +1,18 @@
+package reckon.input.csv;
+
+import org.jspecify.annotations.Nullable;
+import reckon.input.text.Spelling;
+import reckon.plan.Type;
+
+/**
+ * A column of some files.
+ *
+ * @param type the source's, once that is settled; null until then, and if the source does not have the column
+ * @param declared whether the pipeline gave its type
+ * @param neverNull whether an empty field is an empty text, as force_not_null asks
+ */
+public record CsvColumn(String name, @Nullable Type type, boolean declared, boolean neverNull, Spelling spelling) {
+    CsvColumn with(@Nullable Type otherType, Spelling otherSpelling) {
+        return new CsvColumn(name, otherType, declared, neverNull, otherSpelling);
+    }
+}

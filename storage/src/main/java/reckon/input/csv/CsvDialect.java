@@ -1,0 +1,39 @@
+package reckon.input.csv;
+
+import java.util.List;
+
+/**
+ * All that a scan must know of some CSV files.
+ *
+ * @param header its line as it stands in the file, with its line break if it has one; empty if there is no header
+ * @param startsWithWords whether its first line is taken for a record only because it has none of the declared names
+ * @param firstRecord where the records start in the text
+ */
+public record CsvDialect(
+        Syntax syntax, String header, boolean startsWithWords, int firstRecord, List<CsvColumn> columns, Rules rules) {
+    /** What the pipeline says, and so is the same for all files. */
+    public record Rules(
+            String encoding, List<String> nulls, boolean quotedNulls, boolean nullPadding, Rejects rejects) {}
+
+    /** What a scan does with a bad record. */
+    public enum Rejects {
+        FAIL,
+        SKIP,
+        /** The bad records are the scan's rows. */
+        LIST
+    }
+
+    /** Whether {@link Boundaries} can find a record's start. With rejects, all must agree on where a bad one ends. */
+    boolean canBeCut() {
+        return syntax.escape() == syntax.quote() && syntax.comment() == Syntax.NONE && rules.rejects() == Rejects.FAIL;
+    }
+
+    CsvDialect with(List<CsvColumn> otherColumns) {
+        return new CsvDialect(syntax, header, startsWithWords, firstRecord, List.copyOf(otherColumns), rules);
+    }
+
+    CsvDialect listingRejects() {
+        Rules listing = new Rules(rules.encoding, rules.nulls, rules.quotedNulls, rules.nullPadding, Rejects.LIST);
+        return new CsvDialect(syntax, header, startsWithWords, firstRecord, columns, listing);
+    }
+}

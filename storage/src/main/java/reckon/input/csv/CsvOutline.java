@@ -1,0 +1,52 @@
+package reckon.input.csv;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import reckon.input.OpenFile;
+import reckon.input.text.DayOrder;
+import reckon.plan.ReckonException;
+
+/**
+ * What the start of one file shows. Every file has its own, so none is read by the looks of another.
+ *
+ * @param rows an estimate, but 0 only if it is sure
+ */
+public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
+    private static final int HEAD_BYTES = 32 << 10;
+    private static final int MAX_HEAD_BYTES = 8 << 20;
+    private static final int ENOUGH_ROWS = 2;
+    private static final long PIECE_BYTES = 32 << 20;
+
+    public static CsvOutline of(OpenFile stored, CsvOptions options) {
+        CsvFile file = new CsvFile(stored, options.rules().encoding());
+        for (int bytes = HEAD_BYTES; ; bytes *= 16) {
+            CsvFile.Head head = file.head(0, bytes);
+            Optional<CsvDialect> found = TableStart.find(head, options);
+            if (found.isPresent()) {
+                CsvDialect dialect = found.get();
+                HeadRecords records = new HeadRecords(head, dialect, dialect.firstRecord());
+                if (records.lines() >= ENOUGH_ROWS || head.isWhole() || bytes >= MAX_HEAD_BYTES) {
+                    boolean cut = file.isPlain() && dialect.canBeCut();
+                    return new CsvOutline(
+                            withDayOrders(dialect, records),
+                            head.isWhole() ? records.lines() : (long) (Math.max(1, records.lines()) / head.share()),
+                            cut ? (int) Math.max(1, Math.ceilDiv(stored.size(), PIECE_BYTES)) : 1);
+                }
+            } else if (bytes >= MAX_HEAD_BYTES) {
+                throw new ReckonException(DATA, "no header or record ends within its first 8 MiB.");
+            }
+        }
+    }
+
+    private static CsvDialect withDayOrders(CsvDialect dialect, HeadRecords records) {
+        List<CsvColumn> columns = new ArrayList<>();
+        for (CsvColumn column : dialect.columns()) {
+            DayOrder order = DayOrder.shownBy(records.texts(columns.size()).iterator());
+            columns.add(column.with(null, column.spelling().with(order)));
+        }
+        return dialect.with(columns);
+    }
+}

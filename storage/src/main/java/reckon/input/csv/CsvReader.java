@@ -1,0 +1,75 @@
+package reckon.input.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import reckon.columns.Queries;
+import reckon.input.FileRows;
+import reckon.input.OpenFile;
+import reckon.input.StoredColumn;
+import reckon.input.text.Exact;
+import reckon.input.text.TextType;
+import reckon.parquet.ByteRange;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.Split;
+import reckon.plan.Type;
+
+/** Reads the pieces of one pinned CSV file. */
+public final class CsvReader {
+    private static final int MAX_SAMPLE_BYTES = 8 << 20;
+
+    private final PinnedFile pinned;
+    private final CsvDialect dialect;
+    private final CsvFile file;
+    private final Boundaries boundaries;
+
+    public CsvReader(PinnedFile pinned, OpenFile stored, CsvDialect dialect) {
+        this.pinned = pinned;
+        this.dialect = dialect;
+        file = new CsvFile(stored, dialect.rules().encoding());
+        boundaries = new Boundaries(stored, dialect);
+    }
+
+    public FileRows rows(Split split, List<StoredColumn> wanted, Queries queries) {
+        ByteRange range = new ByteRange(startOf(split.firstPiece()), startOf(split.endPiece()));
+        return listsRejects()
+                ? new RejectRows(pinned.path(), file, range, dialect, wanted, queries)
+                : new CsvRows(file, range, dialect, wanted, queries, _ -> {});
+    }
+
+    private boolean listsRejects() {
+        return dialect.rules().rejects() == CsvDialect.Rejects.LIST;
+    }
+
+    private long startOf(int piece) {
+        return boundaries.startOf(piece, pinned.pieces());
+    }
+
+    /**
+     * About so many rows from a piece on, as CSV with commas and no header. A value is in quotes and spelt as {@link
+     * Exact#text}; NULL, and whatever does not fit, is an empty field.
+     */
+    public byte[] sample(int piece, int rows) {
+        if (listsRejects()) {
+            return new byte[0];
+        }
+        double textBytes = pinned.bytes() * (file.isPlain() ? 1.2 : 10.0);
+        int bytes = (int) Math.min(MAX_SAMPLE_BYTES, dialect.firstRecord() + 4096 + textBytes * rows / pinned.rows());
+        long start = startOf(piece);
+        HeadRecords records = new HeadRecords(file.head(start, bytes), dialect, start == 0 ? dialect.firstRecord() : 0);
+        List<TextType> types = dialect.columns().stream()
+                .map(column -> TextType.of(
+                        column.type() == null ? Type.VARCHAR : column.type(), column.spelling(), column.declared()))
+                .toList();
+        StringBuilder sample = new StringBuilder();
+        for (int row = 0; row < Math.min(rows, records.rows()); row++) {
+            for (int column = 0; column < types.size(); column++) {
+                String text = records.text(row, column);
+                String exact = text == null ? null : types.get(column).spell(text);
+                sample.append(exact == null ? "" : '"' + exact.replace("\"", "\"\"") + '"');
+                sample.append(column + 1 < types.size() ? ',' : '\n');
+            }
+        }
+        return sample.toString().getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,137 @@
+package reckon.input.csv;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import reckon.input.Layout;
+import reckon.input.ReadOptions;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Type;
+
+/** What can be said of a source's CSV files only when those of all sites are known. */
+public final class CsvSource {
+    public static final List<Source.Field> REJECT_FIELDS = RejectRows.FIELDS;
+
+    /** The first of the files that have one layout, and either all have records or all have none. */
+    public record Example(String path, Layout layout, boolean hasRecords) {
+        CsvDialect dialect() {
+            return Objects.requireNonNull(layout.csv());
+        }
+
+        List<String> names() {
+            return layout.fields().stream().map(Layout.Field::name).toList();
+        }
+
+        Set<String> keys() {
+            return ColumnNames.keysOf(names());
+        }
+
+        ReckonException failure(String cause) {
+            String header = dialect().header().strip();
+            return new ReckonException(
+                    DATA,
+                    path + ": " + (header.isEmpty() ? "it" : "its header " + BadRecord.shown(header)) + " " + cause
+                            + ".");
+        }
+    }
+
+    private CsvSource() {}
+
+    /** Refuses a file that is not data of this source, such as an error page or the start of a broken transfer. */
+    public static void check(List<Example> examples, ReadOptions options) {
+        Set<List<Object>> seen = new HashSet<>();
+        List<Example> files = examples.stream()
+                .filter(file -> seen.add(List.of(
+                        file.dialect().header(), file.dialect().startsWithWords(), file.names(), file.hasRecords)))
+                .toList();
+        ColumnNames declared = new ColumnNames(options);
+        List<Set<String>> tables = declared.isComplete()
+                ? List.of(ColumnNames.keysOf(declared.given()))
+                : files.stream()
+                        .filter(Example::hasRecords)
+                        .map(Example::keys)
+                        .distinct()
+                        .toList();
+        boolean anyHeader =
+                files.stream().anyMatch(file -> !file.dialect().header().isEmpty());
+        for (Example file : files) {
+            if (!file.hasRecords && !file.dialect().header().isEmpty()) {
+                checkLoneHeader(file, tables, options.flag("union_by_name", false));
+            } else if (anyHeader && file.dialect().startsWithWords()) {
+                throw file.failure("starts with a line that has no number and none of the columns "
+                        + String.join(", ", declared.given()) + ", while other files have a header");
+            }
+        }
+        // Of two files that have nothing in common, the one with fewer columns is the likelier stranger.
+        for (Example file : files.stream()
+                .sorted(Comparator.comparingInt(each -> each.names().size()))
+                .toList()) {
+            Set<String> keys = file.keys();
+            List<Example> others = files.stream()
+                    .filter(other -> other.hasRecords && !other.keys().equals(keys))
+                    .toList();
+            if (!declared.isComplete()
+                    && !others.isEmpty()
+                    && others.stream().allMatch(other -> Collections.disjoint(other.keys(), keys))) {
+                throw file.failure("has none of the columns of " + others.getFirst().path + ": "
+                        + String.join(", ", others.getFirst().names()));
+            }
+        }
+    }
+
+    /** A file without records is not scanned, so nothing else would miss its columns. */
+    private static void checkLoneHeader(Example file, List<Set<String>> tables, boolean unionByName) {
+        Set<String> keys = file.keys();
+        if (!file.dialect().header().matches("(?s).*[\r\n]") && !tables.contains(keys)) {
+            throw file.failure("has no line break and no record after it, so the file seems to be cut short");
+        }
+        if (tables.isEmpty()
+                && keys.size() == 1
+                && !file.dialect().columns().getFirst().declared()) {
+            throw file.failure("is all that it has. If that is an empty table and not a message, declare its column");
+        }
+        Set<String> missing = new TreeSet<>(tables.isEmpty() ? Set.of() : tables.getFirst());
+        tables.forEach(missing::retainAll);
+        boolean foreign = !tables.isEmpty() && tables.stream().allMatch(table -> Collections.disjoint(table, keys));
+        missing.removeAll(keys);
+        if (!missing.isEmpty() && (foreign || !unionByName)) {
+            throw file.failure("lacks the columns " + String.join(", ", missing) + ", and no record follows it");
+        }
+    }
+
+    /** The layout as a scan needs it: with the source's types, and without what only admission needs. */
+    public static Layout settle(Layout layout, List<Source.Field> fields) {
+        Map<String, Type> types = new HashMap<>();
+        fields.forEach(field -> types.put(Layout.keyOf(field.name()), field.type()));
+        CsvDialect dialect = Objects.requireNonNull(layout.csv());
+        List<CsvColumn> columns = dialect.columns().stream()
+                .map(column -> column.with(types.get(Layout.keyOf(column.name())), column.spelling()))
+                .toList();
+        return new Layout(
+                columns.stream()
+                        .map(column -> new Layout.Field(column.name(), Type.VARCHAR, 0, 0))
+                        .toList(),
+                new TreeMap<>(),
+                dialect.with(columns));
+    }
+
+    /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */
+    public static Layout listingRejects(Layout settled) {
+        return new Layout(
+                REJECT_FIELDS.stream()
+                        .map(field -> new Layout.Field(field.name(), field.type(), 0, 0))
+                        .toList(),
+                new TreeMap<>(),
+                Objects.requireNonNull(settled.csv()).listingRejects());
+    }
+}

@@ -1,0 +1,77 @@
+package reckon.input.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Where the content of one field lies, without its quotes and padding. It is moved from field to field. */
+final class Field {
+    private final Syntax syntax;
+    private final int quote;
+
+    byte[] text = {};
+    int start;
+    int end;
+    boolean quoted;
+
+    Field(Syntax syntax) {
+        this.syntax = syntax;
+        quote = syntax.quote();
+    }
+
+    Field at(byte[] buffer, int from, int to) {
+        text = buffer;
+        start = from;
+        end = to;
+        quoted = false;
+        if (from < to && (buffer[from] == quote || buffer[from] == ' ' || syntax.trims())) {
+            unwrap();
+        }
+        return this;
+    }
+
+    private void unwrap() {
+        int first = Splitter.afterSpaces(text, start, end);
+        quoted = first < end && text[first] == quote;
+        if (quoted || syntax.trims()) {
+            while (end > first && text[end - 1] == ' ') {
+                end--;
+            }
+            start = quoted ? first + 1 : first;
+            end -= quoted ? 1 : 0;
+        }
+    }
+
+    /** Whether its record has too few fields to have it. */
+    boolean isMissing() {
+        return end < start;
+    }
+
+    boolean isBlank() {
+        return quoted ? start == end : toString().isBlank();
+    }
+
+    boolean is(byte[] word) {
+        return word.length == end - start && Arrays.equals(text, start, end, word, 0, word.length);
+    }
+
+    /** Copies the content without its escapes, and returns where it ends. */
+    int copy(byte[] target, int offset) {
+        if (!quoted) {
+            System.arraycopy(text, start, target, offset, end - start);
+            return offset + end - start;
+        }
+        int written = offset;
+        for (int at = start; at < end; at++) {
+            at += Splitter.isEscape(text, at, syntax) ? 1 : 0;
+            target[written++] = text[at];
+        }
+        return written;
+    }
+
+    @Override
+    public String toString() {
+        byte[] content = new byte[end - start];
+        return new String(content, 0, copy(content, 0), UTF_8);
+    }
+}

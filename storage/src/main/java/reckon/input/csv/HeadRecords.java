@@ -1,0 +1,43 @@
+package reckon.input.csv;
+
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The records in the start of some text, all at once. Bad ones are left out; it is for a scan to report them. */
+final class HeadRecords {
+    private final Records records;
+    private final CsvDialect dialect;
+    private int badLines;
+
+    HeadRecords(CsvFile.Head head, CsvDialect dialect, int firstRecord) {
+        this.dialect = dialect;
+        records = new Records(dialect, new TextBuffer(head, firstRecord), _ -> badLines++);
+        records.advance(Records.MAX_HEAD_FIELDS);
+    }
+
+    int rows() {
+        return records.rows();
+    }
+
+    /** With the bad ones. */
+    int lines() {
+        return rows() + badLines;
+    }
+
+    long offsetOf(int row) {
+        return records.offsetOf(row);
+    }
+
+    @Nullable
+    String text(int row, int column) {
+        Field field = records.field(row, column, dialect.columns().get(column).neverNull());
+        return field == null ? null : field.toString();
+    }
+
+    /** Without NULLs. Each is made only when it is asked for. */
+    Stream<String> texts(int column) {
+        return IntStream.range(0, rows()).mapToObj(row -> text(row, column)).filter(Objects::nonNull);
+    }
+}

@@ -1,0 +1,91 @@
+package reckon.input.csv;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import reckon.columns.Queries;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.input.FileRows;
+import reckon.input.StoredColumn;
+import reckon.parquet.ByteRange;
+import reckon.plan.Source;
+import reckon.plan.Type;
+
+/** The records that {@link CsvRows} leaves out of a whole file. They depend on nothing but the file and the dialect. */
+final class RejectRows implements FileRows {
+    static final List<Source.Field> FIELDS = List.of(
+            new Source.Field("file", Type.VARCHAR, 0),
+            new Source.Field("line", Type.BIGINT, 0),
+            new Source.Field("column", Type.VARCHAR, 0),
+            new Source.Field("text", Type.VARCHAR, 0),
+            new Source.Field("cause", Type.VARCHAR, 0));
+
+    private final String path;
+    private final List<StoredColumn> wanted;
+    private final List<BadRecord> window = new ArrayList<>();
+    private final CsvRows good;
+    private final CsvFile.Lines lines;
+
+    RejectRows(
+            String path,
+            CsvFile file,
+            ByteRange range,
+            CsvDialect dialect,
+            List<StoredColumn> wanted,
+            Queries queries) {
+        this.path = path;
+        this.wanted = wanted;
+        good = new CsvRows(file, range, dialect, List.of(), queries, window::add);
+        lines = file.lines(dialect.syntax());
+    }
+
+    @Override
+    public int advance(int maxRows) {
+        window.clear();
+        boolean more = true;
+        while (more && window.isEmpty()) {
+            more = good.nextWindow();
+        }
+        window.sort(Comparator.comparingLong(BadRecord::offset));
+        return window.size();
+    }
+
+    @Override
+    public Vector read(int column, int[] rows, int count) {
+        List<BadRecord> records =
+                Arrays.stream(rows, 0, count).mapToObj(window::get).toList();
+        return switch (wanted.get(column).name()) {
+            case "file" -> texts(records, _ -> path);
+            case "line" ->
+                new Vector.Longs(
+                        records.stream()
+                                .mapToLong(record -> lines.at(record.offset()))
+                                .toArray(),
+                        null);
+            case "column" -> {
+                Vector.Bytes names = texts(records, record -> Objects.requireNonNullElse(record.column(), ""));
+                yield new Vector.Bytes(
+                        names.data(),
+                        names.offsets(),
+                        Vectors.nullsWhere(count, row -> records.get(row).column() == null));
+            }
+            case "text" -> texts(records, BadRecord::text);
+            default -> texts(records, BadRecord::cause);
+        };
+    }
+
+    private static Vector.Bytes texts(List<BadRecord> records, Function<BadRecord, String> part) {
+        return Vectors.strings(records.stream().map(part).toList());
+    }
+
+    @Override
+    public void close() {
+        try (lines) {
+            good.close();
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package reckon.input.csv;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import reckon.input.csv.FirstLines.Line;
+import reckon.plan.ReckonException;
+
+/** Decides where the table in a file starts, and whether with a header. A line that could be two things is refused. */
+final class TableStart {
+    /** A number, time or truth in any spelling, and so no column's name. */
+    private static final Pattern VALUE = Pattern.compile("(?i) *([-+]?[.,]?\\d[-+\\d.,:/ TZ]*|true|false) *");
+
+    private static final Pattern MARKUP = Pattern.compile("\\s*(<[!?]|<\\w+[^,;|\t]*>\\s*(<|$)|\\[?\\{\\s*(\"|$))");
+    private static final int MAX_TITLE_LINES = 8;
+
+    private final CsvOptions options;
+    private final ColumnNames names;
+    private final FirstLines lines;
+
+    private TableStart(FirstLines lines, CsvOptions options) {
+        this.options = options;
+        this.lines = lines;
+        names = options.names();
+    }
+
+    /** Nothing if the head is too short to tell. */
+    static Optional<CsvDialect> find(CsvFile.Head head, CsvOptions options) {
+        FirstLines lines = new FirstLines(head, options);
+        TableStart start = new TableStart(lines, options);
+        Optional<Line> first = lines.from(lines.startOf(options.skip()));
+        if (first.isEmpty() && head.isWhole()) {
+            return Optional.of(start.withoutRecords(head.text().length));
+        }
+        return first.map(start::belowTitle).map(start::dialect);
+    }
+
+    /** All that is left of an empty table, if skip passes its header. */
+    private CsvDialect withoutRecords(int length) {
+        Line skipped = lines.from(lines.startOf(options.skip() - 1))
+                .filter(line -> line.fields().size() == names.given().size())
+                .orElseThrow(() -> new ReckonException(
+                        DATA,
+                        (length == 0 ? "it is empty" : "it has neither a header nor a record")
+                                + ". A file without records must have its header."));
+        return new CsvDialect(
+                skipped.syntax(),
+                "",
+                false,
+                length,
+                names.columns(List.of(), false, options.spelling()),
+                options.rules());
+    }
+
+    private Line belowTitle(Line first) {
+        if (names.known(first.fields()) == 0
+                && MARKUP.matcher(lines.textOf(first)).lookingAt()) {
+            throw lines.failure(first, "starts a page of HTML, XML or JSON, not a table");
+        }
+        if (!mayBeTitle(first) || options.header().equals(Optional.of(false))) {
+            return first;
+        }
+        Line last = first;
+        Optional<Line> below = lines.from(first.next());
+        for (int count = 1;
+                count < MAX_TITLE_LINES && below.filter(this::mayBeTitle).isPresent();
+                count++) {
+            last = below.get();
+            below = lines.from(last.next());
+        }
+        if (below.isEmpty() || mayBeTitle(below.get())) {
+            return first;
+        }
+        Line next = below.get();
+        boolean words = next.fields().stream().noneMatch(TableStart::isValue);
+        if (words && names.known(next.fields()) > 0) {
+            return next;
+        }
+        boolean padded = first.fields().size() > 1;
+        if (names.isComplete()
+                || next.fields().size() < 2
+                || (padded && (!words || options.header().isPresent()))) {
+            return first;
+        }
+        // Else it may be the header id,, above a record of words, or that of a column of texts with commas.
+        if (words && (next.start() > last.next() || (!padded && hasWordAboveValues(next)))) {
+            return next;
+        }
+        throw lines.failure(
+                first,
+                "can be a title or a header. If it is a title, give skip, or declare a column of the header below it;"
+                        + " if not, give " + (padded ? "header = true" : "a delim that no line has outside quotes"));
+    }
+
+    /** A title has a first field and no other, though a spreadsheet pads it with delimiters. */
+    private boolean mayBeTitle(Line line) {
+        List<String> fields = line.fields();
+        return !fields.isEmpty()
+                && fields.stream().skip(1).allMatch(String::isBlank)
+                && !isValue(fields.getFirst())
+                && names.known(fields) == 0;
+    }
+
+    private CsvDialect dialect(Line line) {
+        if (line.fault() != null) {
+            throw lines.failure(line, "is neither a header nor a record: " + line.fault());
+        }
+        boolean header =
+                options.header().orElseGet(() -> names.isComplete() ? hasDeclaredNames(line) : looksLikeHeader(line));
+        if (header && lines.textOf(line).contains("\ufffd")) {
+            throw lines.failure(line, CsvFile.NOT_UTF_8.strip());
+        }
+        if (header && names.isComplete() && names.known(line.fields()) == 0) {
+            throw lines.failure(
+                    line,
+                    "is a header with none of the columns " + String.join(", ", names.given())
+                            + ". To name a file's columns by position, give header = false and skip = 1");
+        }
+        Syntax syntax = line.syntax();
+        return new CsvDialect(
+                syntax.with(syntax.delimiter(), syntax.carriageReturns(), isPadded(line, header)),
+                header ? lines.textOf(line) : "",
+                !header && line.fields().stream().noneMatch(TableStart::isValue),
+                header ? line.next() : line.start(),
+                names.columns(line.fields(), header, options.spelling()),
+                options.rules());
+    }
+
+    /** A header with spaces around a name, or a first record with one after every delimiter. */
+    private boolean isPadded(Line line, boolean header) {
+        String text = lines.textOf(line);
+        String delimiter = line.syntax().delimiter();
+        return header
+                ? text.contains(delimiter + " ") || text.contains(" " + delimiter)
+                : text.contains(delimiter)
+                        && !Pattern.compile(Pattern.quote(delimiter) + "(?! )")
+                                .matcher(text)
+                                .find();
+    }
+
+    private boolean hasDeclaredNames(Line line) {
+        long known = names.known(line.fields());
+        int count = names.given().size();
+        if (known == 0) {
+            for (Line below : lines.below(line)) {
+                if (names.known(below.fields()) >= count) {
+                    throw lines.failure(below, "is the header, but other lines stand above it. Give skip to pass them");
+                }
+            }
+            return false;
+        }
+        if (known >= count
+                || line.fields().size() != count
+                || hasWordAboveValues(line)
+                || known * 2 > count
+                || lines.below(line).isEmpty()) {
+            return true;
+        }
+        throw undecided(line);
+    }
+
+    private boolean looksLikeHeader(Line line) {
+        List<String> fields = line.fields();
+        if (names.known(fields) > 0) {
+            return true;
+        }
+        if (fields.stream().noneMatch(TableStart::isValue)) {
+            if (names.given().isEmpty() || hasWordAboveValues(line)) {
+                return true;
+            }
+        } else if (!hasWordAboveValues(line) && !hasMismatch(line, true)) {
+            return false;
+        }
+        throw undecided(line);
+    }
+
+    private ReckonException undecided(Line line) {
+        return lines.failure(
+                line, "can be a header or a record. Give header = true or header = false, or skip for a title");
+    }
+
+    private boolean hasWordAboveValues(Line line) {
+        return hasMismatch(line, false);
+    }
+
+    /** Whether the line has a value above mostly words, or else a word above mostly values. */
+    private boolean hasMismatch(Line line, boolean value) {
+        List<Line> below = lines.below(line);
+        return IntStream.range(0, line.fields().size()).anyMatch(column -> {
+            String own = line.fields().get(column);
+            List<String> others = below.stream()
+                    .map(other ->
+                            column < other.fields().size() ? other.fields().get(column) : "")
+                    .filter(this::isPresent)
+                    .toList();
+            long unlike =
+                    others.stream().filter(other -> isValue(other) != value).count();
+            return isPresent(own) && isValue(own) == value && unlike > 0 && unlike * 2 >= others.size();
+        });
+    }
+
+    private boolean isPresent(String field) {
+        return !field.isBlank() && !options.rules().nulls().contains(field);
+    }
+
+    private static boolean isValue(String field) {
+        return VALUE.matcher(field).matches();
+    }
+}

@@ -1,0 +1,67 @@
+package reckon.input.csv;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A stretch of a file's text. If it is the last, it ends in a line feed. */
+final class TextBuffer {
+    private static final int BYTES = 512 << 10;
+
+    private final CsvFile.@Nullable Text source;
+    private boolean last;
+
+    byte[] bytes;
+    /** Where the buffer starts in the text. */
+    long offset;
+
+    int position;
+    int filled;
+
+    /** @param sizeHint keeps the buffer of a small file small */
+    TextBuffer(CsvFile.Text source, long offset, long sizeHint) {
+        this.source = source;
+        this.offset = offset;
+        bytes = new byte[(int) Math.min(BYTES, sizeHint + 2) + Splitter.PADDING];
+    }
+
+    /** Only the start of a text, from a position on. A record that goes on beyond it is left out. */
+    TextBuffer(CsvFile.Head head, int position) {
+        source = null;
+        filled = head.text().length;
+        bytes = Arrays.copyOf(head.text(), filled + 1 + Splitter.PADDING);
+        if (head.isWhole()) {
+            end();
+        }
+        this.position = Math.min(position, filled);
+    }
+
+    boolean isLast() {
+        return last;
+    }
+
+    /** Keeps what follows the position, and reads more. Returns false if there is no more. */
+    boolean refill() {
+        if (source == null || last) {
+            return false;
+        }
+        int kept = filled - position;
+        byte[] target = kept > (bytes.length - Splitter.PADDING) / 2 ? new byte[bytes.length * 2] : bytes;
+        System.arraycopy(bytes, position, target, 0, kept);
+        bytes = target;
+        offset += position;
+        position = 0;
+        int capacity = bytes.length - Splitter.PADDING;
+        filled = source.fill(bytes, kept, capacity);
+        if (filled < capacity) {
+            end();
+        }
+        return true;
+    }
+
+    private void end() {
+        last = true;
+        if (filled > 0 && bytes[filled - 1] != '\n') {
+            bytes[filled++] = '\n';
+        }
+    }
+}
