@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,16 +23,23 @@ final class ClusterCommand {
                     "Starts three coordinators and the workers, or those that are down, and returns when they are ready.")
     int start(
             @Option(names = "--dir", required = true, paramLabel = "D", description = FOLDER) Path folder,
+            @Option(
+                            names = "--warehouse",
+                            paramLabel = "PLACE",
+                            description = "Another folder, or an s3:// address, for a new cluster to publish under.")
+                    @Nullable
+                    String warehouse,
             @Mixin SizeOptions options,
             @Mixin Printer printer)
             throws IOException {
         Layout.Size size = options.orElse(new LocalCluster(folder).size());
-        LocalCluster cluster = LocalCluster.start(folder, size, List.of());
+        LocalCluster cluster = LocalCluster.start(
+                folder, size, warehouse == null ? null : PipelineFile.absolute(warehouse), List.of());
         Started started = new Started(
                 cluster.folder().toString(),
                 cluster.layout().coordinators(),
                 size.workers(),
-                cluster.warehouse().toString(),
+                cluster.warehouse(),
                 cluster.credentials().folder().toString());
         printer.print(
                 started,

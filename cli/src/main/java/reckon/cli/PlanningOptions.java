@@ -67,8 +67,8 @@ final class PlanningOptions {
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
         PipelineRequest request = request(null, null, false);
         try (LocalSite site = new LocalSite()) {
-            Catalog catalog = Catalog.shared(
-                    site, request.input(), LocalCluster.ofUser().warehouse().toString());
+            Catalog catalog =
+                    Catalog.shared(site, request.input(), LocalCluster.ofUser().warehouse());
             return Planning.with(request, Instant.now(), catalog, cluster, work);
         }
     }

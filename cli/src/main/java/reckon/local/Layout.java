@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.coordinator.Ports;
 import reckon.plan.StoredFormat;
@@ -16,8 +17,13 @@ import tools.jackson.databind.JsonNode;
  * What a local cluster consists of, as stored in its folder.
  *
  * @param coordinators their addresses
+ * @param warehouse null for the usual one, in the cluster's folder
  */
-public record Layout(int format, List<String> coordinators, Size size) {
+public record Layout(
+        int format,
+        List<String> coordinators,
+        Size size,
+        @Nullable String warehouse) {
     private static final StoredFormat FORMAT = new StoredFormat(1);
     private static final int COORDINATORS = 3;
     /** Below the ports that the system hands out by itself, so that they are still free after a restart. */
@@ -44,7 +50,7 @@ public record Layout(int format, List<String> coordinators, Size size) {
                 for (int port = first; port < first + ports; port += Ports.COUNT) {
                     coordinators.add("127.0.0.1:" + port);
                 }
-                return new Layout(FORMAT.version(), coordinators, size);
+                return new Layout(FORMAT.version(), coordinators, size, null);
             }
         }
         throw new IOException("found no free ports");
@@ -57,7 +63,11 @@ public record Layout(int format, List<String> coordinators, Size size) {
     }
 
     Layout withSize(Size newSize) {
-        return new Layout(format, coordinators, newSize);
+        return new Layout(format, coordinators, newSize, warehouse);
+    }
+
+    Layout withWarehouse(@Nullable String place) {
+        return new Layout(format, coordinators, size, place);
     }
 
     private static boolean areFree(int first, int count) {

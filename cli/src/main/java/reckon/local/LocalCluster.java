@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.client.Client;
 import reckon.input.InputRoots;
@@ -23,6 +24,7 @@ import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.plan.ReckonException;
+import reckon.warehouse.Warehouse;
 
 /** Three coordinators and some workers on loopback, with everything that they keep under one folder. */
 public final class LocalCluster {
@@ -48,8 +50,11 @@ public final class LocalCluster {
         return folder;
     }
 
-    public Path warehouse() {
-        return folder.resolve("warehouse");
+    /** A folder or an {@code s3://} address. */
+    public String warehouse() {
+        return storedLayout()
+                .map(Layout::warehouse)
+                .orElse(folder.resolve("warehouse").toString());
     }
 
     public Credentials credentials() {
@@ -94,10 +99,16 @@ public final class LocalCluster {
      * @param wrapper a command to start each node with, or nothing
      */
     public static LocalCluster start(Path folder, Layout.Size size, List<String> wrapper) throws IOException {
+        return start(folder, size, null, wrapper);
+    }
+
+    /** @param warehouse fixed at the first start; null for the one that the cluster has, or else the usual one */
+    public static LocalCluster start(Path folder, Layout.Size size, @Nullable String warehouse, List<String> wrapper)
+            throws IOException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(folder));
         try (FileChannel turn = FileChannel.open(folder.resolve("start.lock"), CREATE, WRITE);
                 var _ = turn.lock()) {
-            cluster.startNodes(size, wrapper);
+            cluster.startNodes(size, warehouse, wrapper);
         }
         return cluster;
     }
@@ -115,7 +126,17 @@ public final class LocalCluster {
         stop(nodes());
     }
 
-    private void startNodes(Layout.Size size, List<String> wrapper) throws IOException {
+    private void startNodes(Layout.Size size, @Nullable String warehouse, List<String> wrapper) throws IOException {
+        if (warehouse != null && storedLayout().isPresent() && !warehouse.equals(warehouse())) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "the cluster in " + folder + " publishes under " + warehouse()
+                            + ", which cannot change. Give another --dir for a new cluster.");
+        }
+        if (warehouse != null) {
+            // A malformed address must not be stored.
+            var _ = Warehouse.stagingOf(warehouse);
+        }
         if (!Files.exists(credentials().folder())) {
             Certificates.create(credentials().folder(), List.of());
         }
@@ -125,7 +146,9 @@ public final class LocalCluster {
             stored.ifPresent(_ -> stop());
             Certificates.upgrade(credentials());
         }
-        Layout layout = stored.isPresent() ? stored.get().withSize(size) : Layout.onFreePorts(size);
+        Layout layout = stored.isPresent()
+                ? stored.get().withSize(size)
+                : Layout.onFreePorts(size).withWarehouse(warehouse);
         if (stored.isPresent()) {
             stop(workers().stream().skip(size.workers()).toList());
         } else {
@@ -158,7 +181,7 @@ public final class LocalCluster {
                         "--members",
                         new LocalCoordinators(coordinators(), layout).asOption(),
                         "--warehouse",
-                        warehouse().toString());
+                        warehouse());
         Stream<String> roots = InputRoots.ALL.stream().map(root -> "--input-root=" + root);
         return Stream.of(Stream.of("--credentials", credentials().folder().toString()), roots, own)
                 .flatMap(options -> options)

@@ -19,7 +19,9 @@ import reckon.api.Route;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
 import reckon.net.Receiver;
+import reckon.net.Seal;
 import reckon.net.Transport;
+import reckon.peers.Identity;
 import reckon.peers.Role;
 import reckon.protocol.Message;
 import reckon.raft.LedgerListener;
@@ -50,9 +52,10 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
+        Identity identity = config.credentials().identity(Role.COORDINATOR);
         Transport transport = new Transport(
                 Ports.forWorkers(config.address()),
-                config.credentials().identity(Role.COORDINATOR),
+                identity,
                 List.of(Message.class, SiteMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
@@ -63,6 +66,7 @@ public final class CoordinatorNode implements AutoCloseable {
         services = new Services(
                 majority,
                 transport,
+                new Seal(identity),
                 Warehouse.open(warehouse),
                 warehouse,
                 Files.createDirectories(scratch),

@@ -284,6 +284,11 @@ final class SchedulerHost implements AutoCloseable {
         }
 
         @Override
+        public byte[] seal(String run, byte[] work) {
+            return services.seal().put(run, work);
+        }
+
+        @Override
         public void propose(String runId, int execution, int round, List<RoundItem> items) {
             with(
                     runId,

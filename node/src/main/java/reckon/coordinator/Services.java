@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import java.nio.file.Path;
 import java.util.List;
+import reckon.net.Seal;
 import reckon.net.Transport;
 import reckon.protocol.Message;
 import reckon.warehouse.Warehouse;
@@ -10,6 +11,7 @@ import reckon.warehouse.Warehouse;
 record Services(
         Majority majority,
         Transport transport,
+        Seal seal,
         Warehouse warehouse,
         String warehouseAddress,
         Path scratch,

@@ -21,7 +21,9 @@ import reckon.exchange.WorkerCore;
 import reckon.exchange.WorkerEffects;
 import reckon.net.Lane;
 import reckon.net.Receiver;
+import reckon.net.Seal;
 import reckon.net.Transport;
+import reckon.peers.Identity;
 import reckon.peers.Role;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
@@ -54,6 +56,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final TaskRunner runner;
     private final PageStore store;
     private final Transport transport;
+    private final Seal seal;
     private final WorkerCore core;
     /** Only the core's thread uses the map. */
     private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
@@ -66,7 +69,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
-        transport = new Transport(settings.listen(), messaging.credentials().identity(Role.WORKER), families, this);
+        Identity identity = messaging.credentials().identity(Role.WORKER);
+        seal = new Seal(identity);
+        transport = new Transport(settings.listen(), identity, families, this);
         var info = new WorkerInfo(
                 settings.id(),
                 settings.machine(),
@@ -117,7 +122,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         }
     }
 
-    /** Another worker may exchange blocks and pass a plan on. Only a coordinator gives orders or asks about files. */
+    /** Another worker may exchange blocks and pass a sealed plan on. Only a coordinator gives orders or asks about files. */
     @Override
     public boolean takes(Role sender, Object message) {
         return sender == Role.COORDINATOR || message instanceof PeerMessage || message instanceof Message.Relay;
@@ -183,7 +188,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void begin(Order.Begin begin) {
-        works.put(begin.shape().run(), CompletableFuture.supplyAsync(() -> Work.decode(begin.work()), chores));
+        String run = begin.shape().run();
+        works.put(run, CompletableFuture.supplyAsync(() -> Work.decode(seal.open(run, begin.work())), chores));
     }
 
     @Override

@@ -21,6 +21,7 @@ import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.net.Receiver;
+import reckon.net.Seal;
 import reckon.net.Transport;
 import reckon.peers.Role;
 import reckon.plan.ReckonException;
@@ -46,6 +47,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final Map<String, CompletableFuture<Finish>> runs = new ConcurrentHashMap<>();
     private final Transport transport;
+    private final Seal seal;
     private final Scheduler scheduler;
 
     TestCluster(Path dir, int count, long keptBytes, long diskBytes, IntFunction<TaskRunner> runners) throws Exception {
@@ -56,6 +58,7 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
             throws Exception {
         Credentials credentials = Certificates.create(dir.resolve("secrets"), List.of("127.0.0.1"));
         transport = new Transport(ANY_PORT, credentials.identity(Role.COORDINATOR), List.of(Message.class), this);
+        seal = new Seal(credentials.identity(Role.COORDINATOR));
         scheduler = new Scheduler(transport.address(), 1, topology, now(), this);
         transport.start();
         thread.scheduleWithFixedDelay(() -> on(scheduler::tick), 0, Scheduler.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -146,6 +149,11 @@ final class TestCluster implements Effects, Receiver, AutoCloseable {
     @Override
     public void send(String address, Message message) {
         transport.send(address, message);
+    }
+
+    @Override
+    public byte[] seal(String run, byte[] work) {
+        return seal.put(run, work);
     }
 
     @Override

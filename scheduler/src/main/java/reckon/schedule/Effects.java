@@ -10,6 +10,11 @@ public interface Effects {
     /** On the control lane, best effort. */
     void send(String address, Message message);
 
+    /** Makes a run's encoded plan safe to pass through workers. One that no worker decodes needs nothing. */
+    default byte[] seal(String run, byte[] work) {
+        return work;
+    }
+
     /** To be answered with {@link Scheduler#decided} for as long as this leader leads. */
     void propose(String runId, int execution, int round, List<RoundItem> items);
 

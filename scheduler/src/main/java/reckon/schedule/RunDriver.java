@@ -45,7 +45,8 @@ final class RunDriver {
         stragglers = new Stragglers(run, placement);
         progress = new Progress(run, lineage);
 
-        begin = new Order.Begin(run.shape, new Work(run.request.plan(), run.request.settings()).encode());
+        begin = new Order.Begin(
+                run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
         begunMillis = run.now;
         movedMillis = run.now;
     }
