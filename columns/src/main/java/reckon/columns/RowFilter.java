@@ -14,6 +14,11 @@ public interface RowFilter {
      */
     int select(Batch batch, int[] selected);
 
+    /** Whether the plan alone says what it passes. One that is made from the rows of a join does not. */
+    default boolean isFixed() {
+        return false;
+    }
+
     /**
      * False only if no row can pass whose values are NULL or within the bounds.
      *

@@ -20,6 +20,11 @@ public final class RowFilters {
 
     private record Compiled(List<Column> columns, Mask mask, Predicate<Batch> boundsTest) implements RowFilter {
         @Override
+        public boolean isFixed() {
+            return true;
+        }
+
+        @Override
         public boolean mayPass(Batch bounds) {
             return boundsTest.test(bounds);
         }

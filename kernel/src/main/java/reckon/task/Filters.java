@@ -47,6 +47,11 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
             }
 
             @Override
+            public boolean isFixed() {
+                return filter.isFixed();
+            }
+
+            @Override
             public boolean mayPass(Batch bounds) {
                 return filter.mayPass(bounds);
             }

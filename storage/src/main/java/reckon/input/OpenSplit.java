@@ -84,6 +84,11 @@ final class OpenSplit implements FileRows {
     }
 
     @Override
+    public void check(int[] rows, int count) {
+        stored.check(rows, count);
+    }
+
+    @Override
     public long skippedRows() {
         return stored.skippedRows();
     }

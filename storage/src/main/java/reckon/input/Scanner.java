@@ -2,6 +2,7 @@ package reckon.input;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -72,11 +73,14 @@ public final class Scanner implements BatchStream {
             List<RowFilter> filters,
             Queries queries,
             boolean cached) {
+        // Whether a bad value fails the run must not depend on how a join was planned, or on what it found.
+        Comparator<RowFilter> fixedFirst =
+                Comparator.comparing(filter -> source.spec().format() == Format.CSV && !filter.isFixed());
         return new Scanner(
                 Store.at(root, source.spec().published()),
                 source,
                 splits,
-                new Selection(columns, filters),
+                new Selection(columns, filters.stream().sorted(fixedFirst).toList()),
                 queries,
                 cached);
     }

@@ -21,12 +21,16 @@ final class Selection implements PieceTest {
 
     private final List<RowFilter> filters;
     private final List<Column> columns = new ArrayList<>();
+    /** How many of the first filters may spare a row its {@link FileRows#check}. */
+    private final int fixedFilters;
+
     private final int[] outputs;
     private final List<int[]> filterInputs = new ArrayList<>();
     private int[] passing = new int[0];
 
     Selection(List<Column> outputs, List<RowFilter> filters) {
         this.filters = filters;
+        fixedFilters = (int) filters.stream().takeWhile(RowFilter::isFixed).count();
         filters.forEach(filter -> filterInputs.add(register(filter.columns())));
         this.outputs = register(outputs);
     }
@@ -77,6 +81,9 @@ final class Selection implements PieceTest {
             passing = new int[count];
         }
         for (int filter = 0; filter < filters.size(); filter++) {
+            if (filter == fixedFilters) {
+                window.check(rows, count);
+            }
             int passed =
                     filters.get(filter).select(read(window, filterInputs.get(filter), vectors, rows, count), passing);
             if (passed == 0) {
@@ -87,7 +94,11 @@ final class Selection implements PieceTest {
                 count = passed;
             }
         }
-        return read(window, outputs, vectors, rows, count);
+        Batch batch = read(window, outputs, vectors, rows, count);
+        if (fixedFilters == filters.size()) {
+            window.check(rows, count);
+        }
+        return batch;
     }
 
     private int[] narrow(@Nullable Vector[] vectors, int[] rows, int passed) {

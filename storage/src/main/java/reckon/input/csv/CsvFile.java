@@ -11,9 +11,11 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -150,7 +152,10 @@ final class CsvFile {
                                 .setInputStream(new BufferedInputStream(stored, BUFFER_BYTES))
                                 .setDecompressConcatenated(true)
                                 .get();
-                    case "zstd" -> new ZstdInputStream(stored);
+                    // This one overlooks up to three bytes after a frame, so they are made four. No frame ends in zeros
+                    // that pass for text.
+                    case "zstd" ->
+                        new ZstdInputStream(new SequenceInputStream(stored, new ByteArrayInputStream(new byte[3])));
                     default -> stored;
                 };
                 stream = encoding.equals(UTF_8) ? bytes : transcoded(bytes, encoding);

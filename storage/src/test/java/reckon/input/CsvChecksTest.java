@@ -1,0 +1,187 @@
+package reckon.input;
+
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static reckon.input.RandomCsv.gzip;
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import io.airlift.compress.v3.zstd.ZstdOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.columns.Batch;
+import reckon.columns.RowFilter;
+import reckon.columns.Vector;
+import reckon.plan.Column;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+
+/** Damage that must not pass, wherever it is and whatever the pipeline reads. */
+class CsvChecksTest extends InputFixture {
+    private static final String COLUMNS = "{id: 'INT', note: 'TEXT', amount: 'DECIMAL(9,2)', day: 'DATE'}";
+
+    private record NotTwo(Column column, boolean isFixed) implements RowFilter {
+        @Override
+        public List<Column> columns() {
+            return List.of(column);
+        }
+
+        @Override
+        public int select(Batch batch, int[] selected) {
+            int count = 0;
+            for (int row = 0; row < batch.rows(); row++) {
+                selected[count] = row;
+                count += ((Vector.Longs) batch.vector(0)).values()[row] == 2 ? 0 : 1;
+            }
+            return count;
+        }
+    }
+
+    @Test
+    void onlyAFixedFilterSparesARowItsCheck() throws Exception {
+        input.write("a.csv", "id,kg\n1,5\n2,heavy\n");
+        Source source = input.pin("a.csv", "types", "{kg: 'INT'}");
+        List<Column> id = Input.columns(source, "id");
+        RowFilter fixed = new NotTwo(id.getFirst(), true);
+        RowFilter ofAJoin = new NotTwo(id.getFirst(), false);
+        assertFails(DATA, () -> input.scan(source, "id"), "a.csv: line 3", "heavy", "kg");
+        assertFails(DATA, () -> input.scan(source, Input.pieces(source), id, List.of(ofAJoin)), "a.csv: line 3");
+        assertThat(input.scan(source, Input.pieces(source), id, List.of(ofAJoin, fixed)))
+                .containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30_000})
+    void aLineOfTotalsIsNoRowThoughTypesAreDetected(int rows) throws Exception {
+        input.write("a.csv", "id,kg\n" + "1,5\n".repeat(rows) + "Grand total,5\n");
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "a.csv: line " + (rows + 2), "Grand total");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gz", "zst"})
+    void onlyAnotherMemberMayFollowAMember(String format) throws Exception {
+        byte[] first = compress("id\n1\n", format);
+        byte[] second = compress("2\n", format);
+        input.write("a.csv." + format, join(first, second));
+        assertThat(input.scan(input.pin("a.csv.*"))).containsExactly("1", "2");
+        List<byte[]> tails =
+                new ArrayList<>(List.of(new byte[1], join(new byte[8], second), "3\n4\n5\n".getBytes(UTF_8)));
+        for (int length = 1; length < second.length; length++) {
+            tails.add(Arrays.copyOf(second, length));
+        }
+        for (byte[] tail : tails) {
+            input.write("a.csv." + format, join(first, tail));
+
+            assertFails(DATA, () -> input.scan(input.pin("a.csv.*")), "a.csv." + format, "damaged");
+        }
+    }
+
+    @Test
+    void aByteOrderMarkOverrulesTheNamedEncoding() throws Exception {
+        String text = "name,kg\nO’Neil €,1\n";
+        input.write("a.csv", text.getBytes(Charset.forName("windows-1252")));
+        input.write("b.csv", "\ufeff" + text);
+        input.write("c.csv", ("\ufeff" + text).getBytes(UTF_16BE));
+        for (String name : List.of("'windows-1252'", "'CP1252'", "'latin-1'")) {
+            assertThat(input.scan(input.pin("*.csv", "encoding", name)))
+                    .hasSize(3)
+                    .containsOnly("O’Neil €, 1");
+        }
+        input.write("a.csv", new byte[] {'a', '\n', 'b', '\n', (byte) 0x81, '\n'});
+        assertFails(DATA, () -> input.scan(input.pin("a.csv", "encoding", "'cp1252'")), "a.csv: line 3", "encoding");
+        assertFails(USAGE, () -> input.pin("a.csv", "encoding", "'runes'"), "runes", "windows-1252");
+    }
+
+    @Test
+    void aFileOfAnotherOrderOfDayAndMonthIsNotReadByItsNeighbours() throws Exception {
+        input.write("a.csv", "id,day\n1,13/01/2027\n1,01/02/2027\n");
+        input.write("b.csv", "id,day\n1,01/13/2027\n1,02/01/2027\n");
+        List<String> rows = input.scan(input.pin("*.csv"));
+        assertThat(rows.subList(0, 2)).isEqualTo(rows.subList(2, 4));
+        input.write("c.csv", "id,day\n1,02/01/2027\n");
+        assertFails(DATA, () -> input.scan(input.pin("*.csv")), "c.csv: line 2", "dateformat");
+    }
+
+    /** Each damaged record fails the run with its line, or is a reject, and the others are read exactly. */
+    @Test
+    void randomDamageIsFoundWithItsLine() throws Exception {
+        for (int seed = 0; seed < Integer.getInteger("csv.cases", 60); seed++) {
+            Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            String delimiter = List.of(",", ";", "\t", "|").get(random.nextInt(4));
+            String end = List.of("\n", "\r\n", "\r").get(random.nextInt(3));
+            StringBuilder text = new StringBuilder(String.join(delimiter, "id", "note", "amount", "day") + end);
+            List<String> rows = new ArrayList<>();
+            List<String> badLines = new ArrayList<>();
+            int records = seed % 20 == 0 ? 40_000 : 12;
+            for (int id = 0, line = 2; id < records; id++, line++) {
+                String note = List.of("it's", "'t Zand", "c:\\", "x" + delimiter + "y", "\"5\"", "a" + end + "b")
+                        .get(random.nextInt(6));
+                boolean bad = random.nextInt(records) < 2 || (id == records - 1 && badLines.isEmpty());
+                String quoted = Stream.of(delimiter, "\"", end).anyMatch(note::contains) || random.nextBoolean()
+                        ? '"' + note.replace("\"", "\"\"") + '"'
+                        : note;
+                List<String> fields = new ArrayList<>(List.of("" + id, bad ? "x" : quoted, id + ".25", "1970-01-02"));
+                if (bad) {
+                    damage(fields, random);
+                    badLines.add(Integer.toString(line));
+                } else {
+                    rows.add(id + ", " + note + ", " + (id * 100L + 25) + ", 1");
+                    line += note.contains(end) ? 1 : 0;
+                }
+                text.append(String.join(delimiter, fields)).append(end);
+            }
+            input.write(
+                    "a.csv",
+                    random.nextInt(4) == 0
+                            ? gzip(text.toString())
+                            : text.toString().getBytes(UTF_8));
+            assertThat(catchThrowable(() -> input.scan(input.pin("a.csv", "columns", COLUMNS), "note")))
+                    .as("seed %d", seed)
+                    .hasMessageFindingMatch("^a.csv: line (" + String.join("|", badLines) + "):");
+            Input.assertSameRows(input.scan(input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true")), rows);
+            Source rejects =
+                    input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true", SourceSpec.REJECTS, "true");
+            assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
+        }
+    }
+
+    private static void damage(List<String> fields, Random random) {
+        switch (random.nextInt(9)) {
+            case 0 -> fields.removeLast();
+            case 1 -> fields.add("");
+            case 2 -> fields.add(2, "1");
+            case 3 -> fields.set(0, "Total");
+            case 4 -> fields.set(1, "\"5\" nail\"");
+            case 5 -> fields.set(1, "a\0b");
+            case 6 -> fields.set(2, "1.255");
+            case 7 -> fields.set(3, "04-01-27");
+            default -> fields.set(3, "1970-01-02 03:00");
+        }
+    }
+
+    private static byte[] compress(String text, String format) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new ZstdOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        }
+        return format.equals("gz") ? gzip(text) : bytes.toByteArray();
+    }
+
+    private static byte[] join(byte[] first, byte[] second) {
+        byte[] both = Arrays.copyOf(first, first.length + second.length);
+        System.arraycopy(second, 0, both, first.length, second.length);
+        return both;
+    }
+}
