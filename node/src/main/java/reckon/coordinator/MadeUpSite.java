@@ -43,9 +43,16 @@ record MadeUpSite(int number, InputSite local, Survey real) implements RemoteSit
         SurveyedFile model = real.files().getFirst();
         PinnedFile file = new PinnedFile(model.path(), model.bytes(), model.fingerprint(), model.rows(), 1, List.of());
         Pin asked = request.pin();
-        Pin pin = new Pin(asked.format(), file, asked.modifiedMillis(), asked.layout(), asked.constants(), false);
-        return CompletableFuture.completedFuture(Optional.of(
-                local.sample(new SampleRequest(request.root(), false, pin, request.fields(), 0, request.rows()))));
+        Pin pin = new Pin(
+                asked.format(),
+                file,
+                asked.modifiedMillis(),
+                asked.layout(),
+                asked.constants(),
+                asked.folderKeys(),
+                false);
+        return CompletableFuture.completedFuture(Optional.of(local.sample(
+                new SampleRequest(request.root(), false, pin, request.fields(), 0, request.rows(), request.bytes()))));
     }
 
     @Override

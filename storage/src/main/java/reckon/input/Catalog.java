@@ -120,7 +120,7 @@ public final class Catalog implements AutoCloseable {
             return new Source(
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
         }
-        List<Source.Field> partitions = HivePartitions.fieldsOf(files, options, database);
+        List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
         if (spec.format() == SourceSpec.Format.CSV) {
@@ -155,7 +155,10 @@ public final class Catalog implements AutoCloseable {
                     .toList();
             if (matching.isEmpty() && !spec.published()) {
                 String where = machines.count() == 0 ? "" : " on any of the " + machines.count() + " machines";
-                throw new ReckonException(USAGE, "No file matches '" + glob + "' under " + input + where + ".");
+                throw new ReckonException(
+                        USAGE,
+                        "No file matches '" + glob + "' under " + input + where
+                                + ". Names that start with . or _ are skipped unless the path spells them out.");
             }
             files.addAll(matching);
         }
@@ -168,7 +171,7 @@ public final class Catalog implements AutoCloseable {
      * until this catalog is closed.
      */
     public List<Path> sample(Source source) {
-        List<SampleRequest> requests = Sampling.requests(rootOf(source.spec()), source);
+        List<SampleRequest> requests = Sampling.requests(rootOf(source.spec()), source, sources());
         return Parallel.map(requests, Sampling.PLACES, request -> {
             InputSite.Sample sample = isOnMachines(source.spec())
                     ? machines.sample(request, requests.indexOf(request))
@@ -179,6 +182,10 @@ public final class Catalog implements AutoCloseable {
             }
             return path;
         });
+    }
+
+    private synchronized int sources() {
+        return pinned.size();
     }
 
     private String rootOf(SourceSpec spec) {

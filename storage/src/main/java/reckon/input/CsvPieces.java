@@ -4,12 +4,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import reckon.columns.Batches;
 import reckon.columns.Queries;
 import reckon.input.csv.CsvReader;
 import reckon.parquet.Workspace;
 import reckon.plan.Split;
-import reckon.plan.Type;
 import reckon.sql.Sql;
 
 /** The pieces of a pinned CSV file. */
@@ -28,13 +26,11 @@ final class CsvPieces implements Pieces {
 
     @Override
     public FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries) {
-        return pin.file().rows() == 0
-                ? new QueryRows(() -> Batches.stream(List.of()))
-                : reader.rows(split, wanted, queries);
+        return pin.file().rows() == 0 ? new NoRows() : reader.rows(split, wanted, queries);
     }
 
     @Override
-    public String firstRows(int piece, int rows, Path spare) {
+    public String firstRows(int piece, int rows, List<Integer> wanted, Path spare) {
         Scratch.write(spare, reader.sample(piece, rows));
         List<Integer> positions =
                 IntStream.range(0, pin.layout().fields().size()).boxed().toList();
@@ -42,10 +38,5 @@ final class CsvPieces implements Pieces {
                 + ", auto_detect = false, header = false, hive_partitioning = false, quote = '\"', escape = '\"',"
                 + " allow_quoted_nulls = false, strict_mode = false, ignore_errors = true, columns = {"
                 + Sql.commas(positions, position -> "c" + position + ": 'VARCHAR'") + "})";
-    }
-
-    @Override
-    public String convert(String column, String name, Type type) {
-        return "TRY_CAST(" + column + " AS " + type.sql() + ")";
     }
 }

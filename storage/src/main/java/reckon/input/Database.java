@@ -18,12 +18,16 @@ import reckon.sql.Types;
 
 /** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
 final class Database implements AutoCloseable {
-    private final List<Path> folders;
+    private final Databases.Settings settings;
     private final Map<String, Type> types = new ConcurrentHashMap<>();
     private @Nullable DuckDBConnection connection;
 
     Database(List<Path> folders) {
-        this.folders = folders;
+        this(Databases.Settings.reading(folders));
+    }
+
+    Database(Databases.Settings settings) {
+        this.settings = settings;
     }
 
     /** Every row of the result as text, with the empty text for NULL. */
@@ -75,7 +79,7 @@ final class Database implements AutoCloseable {
 
     private synchronized Connection connect() throws SQLException {
         if (connection == null) {
-            connection = Databases.open(Databases.Settings.reading(folders)).unwrap(DuckDBConnection.class);
+            connection = Databases.open(settings).unwrap(DuckDBConnection.class);
         }
         return connection.duplicate();
     }

@@ -1,69 +1,93 @@
 package reckon.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.input.text.Exact;
+import reckon.input.text.Spelling;
+import reckon.input.text.TextType;
+import reckon.input.text.TypeDetection;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
+import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
 
 /** Columns from folders named {@code key=value}. They are on by themselves if every file has the same keys. */
 final class HivePartitions {
     private static final Pattern NO_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
-    /** In DuckDB's order, each with what its strict cast accepts. */
-    private static final List<Candidate> CANDIDATES = List.of(
-            new Candidate(Type.Kind.DATE, "(?i)\\s*(-?\\d{2,}[-/ ]\\d+[-/ ]\\d+( \\(BC\\))?|-?inf(inity)?|epoch)\\s*"),
-            new Candidate(Type.Kind.TIMESTAMP, ".*"),
-            new Candidate(Type.Kind.BIGINT, "\\s*(-\\d+|0|[1-9]\\d*|0[xXbB]\\w+)\\s*"));
 
-    private record Candidate(Type.Kind kind, String shape) {}
+    /** As Hive and Spark, DuckDB and Trino write a NULL. */
+    private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "null");
+
+    private static final List<Type> DETECTED = Stream.of(Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
+            .map(Type::of)
+            .toList();
 
     private HivePartitions() {}
 
-    /** The keys of a path, each with its value as SQL. */
-    static SortedMap<String, String> valuesOf(String path) {
-        return valuesOf(path, HivePartitions::decode);
-    }
-
-    private static SortedMap<String, String> valuesOf(String path, UnaryOperator<String> decoder) {
+    /** The keys of a path, each with its value as the folder spells it. */
+    static SortedMap<String, String> keysOf(String path) {
         SortedMap<String, String> values = new TreeMap<>();
         String[] names = path.split("/");
         for (int i = 0; i < names.length - 1; i++) {
             int equals = names[i].indexOf('=');
             if (equals > 0 && equals == names[i].lastIndexOf('=') && !names[i].contains("?")) {
-                String value = names[i].substring(equals + 1);
-                boolean isNull = value.equalsIgnoreCase("NULL") || value.equals("__HIVE_DEFAULT_PARTITION__");
-                values.putIfAbsent(names[i].substring(0, equals), isNull ? "NULL" : Sql.literal(decoder.apply(value)));
+                // No folder can spell a slash, so a key that is given two values is told apart later, if it is read.
+                values.merge(
+                        names[i].substring(0, equals),
+                        names[i].substring(equals + 1),
+                        (outer, inner) -> outer.equals(inner) ? outer : outer + "/" + inner);
             }
         }
         return values;
+    }
+
+    /** SQL for a key's value, which converts as a CSV field of a declared type does. */
+    static String valueOf(String path, String key, String spelled, Type type) {
+        if (NULLS.contains(spelled)) {
+            return "CAST(NULL AS " + type.sql() + ")";
+        }
+        if (spelled.contains("/")) {
+            throw new ReckonException(
+                    DATA, path + " lies in folders that give " + key + " different values. Rename one of them.");
+        }
+        String text = decode(spelled);
+        String refusal = path + " lies in a folder that gives " + key + " the value " + Sql.literal(spelled)
+                + ", which is no " + type + ". Rename the folder, or declare another type with hive_types.";
+        TextType reader = TextType.of(type, Spelling.PLAIN, true);
+        // Escapes that are not UTF-8 would make Köln and Käln one value.
+        Exact exact = reader.read(text)
+                .filter(_ -> !text.contains("\uFFFD"))
+                .orElseThrow(() -> new ReckonException(DATA, refusal));
+        return "coalesce(" + reader.cast(Sql.literal(exact.text())) + ", error(" + Sql.literal(refusal) + "))";
     }
 
     private static String decode(String text) {
         return URLDecoder.decode(NO_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
     }
 
-    static List<Source.Field> fieldsOf(List<AgreedFile> files, ReadOptions options, Database database) {
+    static List<Source.Field> fieldsOf(List<AgreedFile> files, ReadOptions options) {
         String first = files.getFirst().file().path();
         boolean demanded = options.flag("hive_partitioning", options.has("hive_types"));
         SortedMap<String, SortedSet<String>> values = new TreeMap<>();
-        valuesOf(first).keySet().forEach(key -> values.put(key, new TreeSet<>()));
+        keysOf(first).keySet().forEach(key -> values.put(key, new TreeSet<>()));
         if (!demanded && (values.isEmpty() || options.has("hive_partitioning"))) {
             return List.of();
         }
         for (AgreedFile file : files) {
-            // DuckDB detects a type from the folder's name as it is, with its escapes.
-            SortedMap<String, String> own = valuesOf(file.file().path(), UnaryOperator.identity());
+            SortedMap<String, String> own = keysOf(file.file().path());
             if (!own.keySet().equals(values.keySet())) {
                 if (demanded) {
                     throw new ReckonException(
@@ -74,20 +98,21 @@ final class HivePartitions {
             values.forEach((key, seen) -> seen.add(own.getOrDefault(key, "NULL")));
         }
         Layout.checkDistinct(values.keySet(), first);
-        return typed(values, options, database);
+        return typed(values, options);
     }
 
-    private static List<Source.Field> typed(
-            SortedMap<String, SortedSet<String>> values, ReadOptions options, Database database) {
+    private static List<Source.Field> typed(SortedMap<String, SortedSet<String>> values, ReadOptions options) {
         SortedMap<String, Type> declared = new TreeMap<>();
         options.fields("hive_types").forEach(field -> declared.put(Layout.keyOf(field.name()), field.type()));
-        boolean detect = options.flag("hive_types_autocast", true);
+        TypeDetection detection =
+                new TypeDetection(Spelling.PLAIN, options.flag("hive_types_autocast", true) ? DETECTED : List.of());
         List<Source.Field> fields = new ArrayList<>();
         values.forEach((key, seen) -> {
             Type type = declared.remove(Layout.keyOf(key));
-            seen.remove("NULL");
+            seen.removeAll(NULLS);
             if (type == null) {
-                type = detect && !seen.isEmpty() ? detect(seen, database) : Type.VARCHAR;
+                type = detection.typeOf(
+                        seen.stream().map(HivePartitions::decode).toList());
             }
             fields.add(new Source.Field(key, type, 0));
         });
@@ -95,17 +120,5 @@ final class HivePartitions {
             throw new ReckonException(USAGE, "hive_types names " + declared.firstKey() + ", which is no partition.");
         }
         return fields;
-    }
-
-    /** The first candidate that each value fits, if that is the same for all. */
-    private static Type detect(SortedSet<String> values, Database database) {
-        StringBuilder cases = new StringBuilder();
-        for (Candidate candidate : CANDIDATES) {
-            cases.append(" WHEN regexp_full_match(v, %s) AND TRY_CAST(v AS %s) IS NOT NULL THEN '%2$s'"
-                    .formatted(Sql.literal(candidate.shape()), candidate.kind()));
-        }
-        List<List<String>> kinds = database.rows("SELECT DISTINCT CASE" + cases + " ELSE 'VARCHAR' END FROM unnest(["
-                + String.join(", ", values) + "]) AS t(v)");
-        return kinds.size() == 1 ? Type.of(Type.Kind.valueOf(kinds.getFirst().getFirst())) : Type.VARCHAR;
     }
 }

@@ -24,8 +24,9 @@ public interface InputSite {
     record SurveyedFile(
             String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {}
 
-    /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields. */
-    record SampleRequest(String root, boolean published, Pin pin, List<Source.Field> fields, int piece, int rows) {}
+    /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields, or fewer in {@code bytes}. */
+    record SampleRequest(
+            String root, boolean published, Pin pin, List<Source.Field> fields, int piece, int rows, long bytes) {}
 
     /** @param parquet a whole Parquet file */
     record Sample(byte[] parquet) {}

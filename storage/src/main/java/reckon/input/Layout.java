@@ -23,6 +23,8 @@ public record Layout(
         List<Field> fields,
         SortedMap<String, String> options,
         @Nullable CsvDialect csv) {
+    private static final int MAX_NAMED = 30;
+
     /**
      * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
      * @param bytes an estimate over all of these files
@@ -57,6 +59,12 @@ public record Layout(
             }
         }
         return -1;
+    }
+
+    /** For messages. */
+    String names() {
+        return Sql.commas(fields.subList(0, Math.min(fields.size(), MAX_NAMED)), field -> Sql.identifier(field.name()))
+                + (fields.size() > MAX_NAMED ? " and more" : "");
     }
 
     Layout withFields(UnaryOperator<Field> change) {

@@ -1,14 +1,11 @@
 package reckon.input;
 
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.BiFunction;
-import reckon.sql.Sql;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
 public final class LocalSite implements InputSite, AutoCloseable {
@@ -16,6 +13,10 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     private final InputRoots roots;
     private final BiFunction<String, Boolean, Store> stores;
+
+    /** For options and schemas. It is apart from those of the samples, which may use up their memory. */
+    private final Database database = new Database(List.of(Scratch.FOLDER));
+
     private final SequencedMap<List<Path>, Database> databases = new LinkedHashMap<>();
 
     public LocalSite() {
@@ -47,7 +48,6 @@ public final class LocalSite implements InputSite, AutoCloseable {
             throw Failures.of(globs + " under " + request.root(), 1, e);
         }
         check(request.root(), request.spec().published(), entries);
-        Database database = databaseFor(store);
         ReadOptions options = new ReadOptions(request.spec(), database);
         return switch (request.spec().format()) {
             case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
@@ -59,19 +59,9 @@ public final class LocalSite implements InputSite, AutoCloseable {
     public Sample sample(SampleRequest request) {
         check(request.root(), request.published(), List.of(request.pin().entry()));
         Store store = stores.apply(request.root(), request.published());
-        Path target = Scratch.newPath(".parquet");
-        Path spare = Scratch.newPath(".csv");
         return Failures.reading(request.pin().file().path(), () -> {
             try (OpenFile file = store.open(request.pin().entry())) {
-                databaseFor(store)
-                        .rows("COPY (" + Sampling.query(request, file, spare) + ") TO " + Sql.literal(target.toString())
-                                + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)");
-                return new Sample(Files.readAllBytes(target));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            } finally {
-                Scratch.delete(target);
-                Scratch.delete(spare);
+                return new Sampler(request, file, databaseFor(store)).take();
             }
         });
     }
@@ -92,16 +82,17 @@ public final class LocalSite implements InputSite, AutoCloseable {
     /** Each database is confined to one root, and starting one takes as long as a whole sample. */
     private synchronized Database databaseFor(Store store) {
         List<Path> folders = store.folders();
-        Database database = databases.computeIfAbsent(folders, Database::new);
-        databases.putLast(folders, database);
+        Database confined = databases.computeIfAbsent(folders, _ -> new Database(Sampler.settings(folders)));
+        databases.putLast(folders, confined);
         if (databases.size() > MAX_DATABASES) {
             databases.pollFirstEntry().getValue().close();
         }
-        return database;
+        return confined;
     }
 
     @Override
     public synchronized void close() {
+        database.close();
         databases.values().forEach(Database::close);
         databases.clear();
     }

@@ -1,17 +1,23 @@
 package reckon.input;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.input.types.Conversion;
 import reckon.parquet.ByteRange;
+import reckon.parquet.Checksums;
 import reckon.parquet.ColumnReader;
 import reckon.parquet.Footer;
 import reckon.parquet.Footer.RowGroup;
+import reckon.parquet.LegacyCalendar;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
 import reckon.plan.Split;
-import reckon.plan.Type;
 import reckon.sql.Sql;
 
 /** The row groups of a pinned Parquet file, and the choice between our own reader and DuckDB's. */
@@ -22,9 +28,13 @@ final class ParquetPieces implements Pieces {
     private final ByteRange footerRange;
 
     ParquetPieces(Pin pin, OpenFile file) {
+        this(pin, file, Footer.bytesOf(file));
+    }
+
+    /** @param bytes its footer */
+    ParquetPieces(Pin pin, OpenFile file, byte[] bytes) {
         this.pin = pin;
         this.file = file;
-        byte[] bytes = Footer.bytesOf(file);
         if (!file.isVersioned()) {
             Fingerprint.ofParquet(file, bytes).check(pin);
         }
@@ -37,62 +47,84 @@ final class ParquetPieces implements Pieces {
         int first = Math.min(split.firstPiece(), footer.groupCount());
         int end = Math.min(split.endPiece(), footer.groupCount());
         List<RowGroup> groups = footer.groups().subList(first, end);
-        List<ParquetColumn> columns = wanted.stream()
-                .map(column -> footer.columns().get(column.position()))
-                .toList();
-        if (isOurs(groups, wanted)) {
-            return new ParquetRows(file, groups, columns, test, workspace);
-        }
-        return new QueryRows(() -> queries.query(
-                "SELECT " + Sql.commas(wanted, this::cast) + " FROM " + table(first, end, columns),
-                wanted.stream().map(StoredColumn::type).toList()));
-    }
-
-    private String cast(StoredColumn column) {
-        String value = "#" + (column.position() + 1);
-        ParquetColumn.Flat flat = footer.columns().get(column.position()).flat();
-        if (flat != null && flat.stored() == ParquetColumn.Stored.NANOSECONDS) {
-            String loss = "in column " + column.name() + ", an instant has nanoseconds, which TIMESTAMPTZ cannot hold";
-            value = "CASE WHEN epoch_ns(%s) %% 1000 <> 0 THEN error(%s) ELSE %1$s END"
-                    .formatted(value, Sql.literal(loss));
-        }
-        return "CAST(" + value + " AS " + column.type().sql() + ")";
-    }
-
-    private boolean isOurs(List<RowGroup> groups, List<StoredColumn> wanted) {
-        for (StoredColumn column : wanted) {
-            ParquetColumn stored = footer.columns().get(column.position());
-            ParquetColumn.Flat flat = stored.flat();
-            for (RowGroup group : groups) {
-                if (flat == null || !flat.type().equals(column.type()) || !ColumnReader.canRead(group, stored)) {
-                    return false;
-                }
+        List<ParquetColumn> ours = new ArrayList<>();
+        List<StoredColumn> theirs = new ArrayList<>();
+        int[] places = new int[wanted.size()];
+        for (int i = 0; i < places.length; i++) {
+            ParquetColumn own = columnOf(wanted.get(i)).as(wanted.get(i).type()).orElse(null);
+            if (own != null && groups.stream().allMatch(group -> ColumnReader.canRead(group, own))) {
+                places[i] = ours.size();
+                ours.add(own);
+            } else {
+                places[i] = ~theirs.size();
+                theirs.add(wanted.get(i));
             }
         }
-        return true;
+        if (theirs.isEmpty() || groups.isEmpty()) {
+            return new ParquetRows(file, groups, ours, test, workspace);
+        }
+        return new MixedRows(
+                new ParquetRows(file, groups, ours, _ -> true, workspace),
+                () -> query(first, end, theirs, workspace, queries),
+                places);
+    }
+
+    private ParquetColumn columnOf(StoredColumn column) {
+        return footer.columns().get(column.position());
+    }
+
+    private BatchStream query(int first, int end, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
+        List<RowGroup> groups = footer.groups().subList(first, end);
+        List<ParquetColumn> columns = wanted.stream().map(this::columnOf).toList();
+        Path path = localPath(groups, columns);
+        try (LocalCopy copy = new LocalCopy(path, file.size())) {
+            Checksums.verify(copy, groups, columns, workspace);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return queries.query(
+                "SELECT "
+                        + Sql.commas(
+                                wanted,
+                                column -> converted(column, groups.getFirst().calendar())) + " FROM "
+                        + table(path, first, end),
+                wanted.stream().map(StoredColumn::type).toList());
+    }
+
+    private String converted(StoredColumn column, LegacyCalendar calendar) {
+        String value = "c" + column.position();
+        Layout.Field stored = pin.layout().fields().get(column.position());
+        return stored.votes() == 0
+                ? Conversion.ofUntyped(value, columnOf(column), column.type())
+                : Conversion.of(value, columnOf(column), calendar, stored.type(), column.type());
     }
 
     @Override
-    public String convert(String column, String name, Type type) {
-        return "TRY_CAST(" + column + " AS " + type.sql() + ")";
-    }
-
-    @Override
-    public String firstRows(int piece, int rows, Path spare) {
+    public String firstRows(int piece, int rows, List<Integer> wanted, Path spare) {
         int end = piece;
         while (end < footer.groupCount() && rowsBefore(end) - rowsBefore(piece) < rows) {
             end++;
         }
-        return table(piece, end, footer.columns());
+        return table(
+                localPath(
+                        footer.groups().subList(piece, end),
+                        wanted.stream().map(footer.columns()::get).toList()),
+                piece,
+                end);
     }
 
-    /** It has the file's columns in their order, but only these may be read. */
-    private String table(int first, int end, List<ParquetColumn> columns) {
+    private Path localPath(List<RowGroup> groups, List<ParquetColumn> columns) {
         List<ByteRange> ranges = new ArrayList<>(List.of(footerRange));
-        footer.groups().subList(first, end).forEach(group -> ranges.addAll(ParquetRows.rangesOf(group, columns)));
-        String reader = "read_parquet("
-                + Sql.literal(Glob.escape(file.localPath(ranges).toString()))
-                + Layout.arguments(pin.layout().options()) + ")";
+        groups.forEach(group -> ranges.addAll(ParquetRows.rangesOf(group, columns)));
+        return file.localPath(ranges);
+    }
+
+    /** The file's columns in their order as c0, c1 and so on. Only those of the local path may be read. */
+    private String table(Path path, int first, int end) {
+        String names =
+                Sql.commas(IntStream.range(0, footer.columns().size()).boxed().toList(), place -> "c" + place);
+        String reader = "read_parquet(" + Sql.literal(Glob.escape(path.toString()))
+                + Layout.arguments(pin.layout().options()) + ") AS stored(" + names + ")";
         long rows = rowsBefore(end) - rowsBefore(first);
         if (rows == footer.rows()) {
             return reader;

@@ -1,30 +1,72 @@
 package reckon.input;
 
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SortedMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyedFile;
+import reckon.input.types.StoredTypes;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Footer;
 import reckon.parquet.ParquetColumn;
+import reckon.parquet.Trailer;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
-/** Reads the footers of a site's Parquet files, each only as far as its first row group. */
+/** Reads the footers of a site's Parquet files, each only as far as its first row group, and keeps none of them. */
 final class ParquetSurvey {
+    /** Bytes, for all surveys of the process. */
+    private static final Semaphore FOOTERS_IN_MEMORY = new Semaphore(Trailer.MAX_FOOTER_BYTES);
+
+    /** Of all the different schemas of one source. They go into its plan. */
+    private static final long MAX_SCHEMA_BYTES = 4 << 20;
+
+    private static final String ONLY_NULLS = "\"NULL\"";
+
     private final Store store;
     private final SortedMap<String, String> options;
     private final Database database;
+    private final Map<List<ParquetColumn>, Group> groups = new HashMap<>();
+    private long schemaBytes;
 
-    private record Found(Store.Entry entry, String fingerprint, Footer footer, int footerBytes) {}
+    private record Found(Store.Entry entry, String fingerprint, long rows, int pieces, Group group) {}
 
-    private record Group(int number, List<Found> files) {}
+    /** The files with the same columns. */
+    private static final class Group {
+        final List<ParquetColumn> columns;
+        final ByteBuffer schema;
+        final long[] storedBytes;
+        int filesWithRows;
+
+        Group(Footer footer) {
+            columns = footer.columns();
+            schema = footer.schema();
+            storedBytes = new long[columns.size()];
+        }
+
+        void add(Footer footer) {
+            filesWithRows += footer.rows() > 0 ? 1 : 0;
+            for (Footer.RowGroup group : footer.groups()) {
+                double times = (double) footer.rows() / Math.max(1, group.rows());
+                for (int column = 0; column < storedBytes.length; column++) {
+                    for (ByteRange range : group.ranges(columns.get(column))) {
+                        storedBytes[column] += (long) (range.length() * times);
+                    }
+                }
+            }
+        }
+    }
 
     ParquetSurvey(Store store, ReadOptions options, Database database) {
         this.store = store;
@@ -33,52 +75,79 @@ final class ParquetSurvey {
     }
 
     Survey of(List<Store.Entry> entries) {
-        SequencedMap<List<ParquetColumn>, Group> groups = new LinkedHashMap<>();
+        SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
         List<SurveyedFile> files = new ArrayList<>();
         for (Found found : Parallel.map(
                 entries, store.parallelism(), entry -> Failures.reading(entry.path(), () -> read(entry)))) {
-            Group group =
-                    groups.computeIfAbsent(found.footer().columns(), _ -> new Group(groups.size(), new ArrayList<>()));
-            group.files().add(found);
             files.add(new SurveyedFile(
                     found.entry().path(),
                     found.entry().bytes(),
                     found.entry().modifiedMillis(),
                     found.fingerprint(),
-                    found.footer().rows(),
-                    Math.max(1, found.footer().groupCount()),
-                    group.number()));
+                    found.rows(),
+                    found.pieces(),
+                    numbers.computeIfAbsent(found.group(), _ -> numbers.size())));
         }
-        return new Survey(
-                files,
-                groups.values().stream().map(group -> layout(group.files())).toList());
+        return new Survey(files, numbers.keySet().stream().map(this::layout).toList());
     }
 
     private Found read(Store.Entry entry) {
         try (OpenFile file = store.open(entry)) {
-            byte[] footer = Footer.bytesOf(file);
-            String fingerprint = file.isVersioned()
-                    ? entry.version()
-                    : Fingerprint.ofParquet(file, footer).text();
-            return new Found(entry, fingerprint, Footer.parse(footer, 1), footer.length);
+            Trailer trailer = new Trailer(file);
+            FOOTERS_IN_MEMORY.acquireUninterruptibly(trailer.footerBytes());
+            try {
+                byte[] bytes = trailer.footer();
+                String fingerprint = file.isVersioned()
+                        ? entry.version()
+                        : Fingerprint.ofParquet(file, bytes).text();
+                Footer footer = Footer.parse(bytes, 1);
+                return new Found(entry, fingerprint, footer.rows(), Math.max(1, footer.groupCount()), add(footer));
+            } finally {
+                FOOTERS_IN_MEMORY.release(trailer.footerBytes());
+            }
         }
     }
 
-    private Layout layout(List<Found> files) {
-        Found first = files.getFirst();
-        List<ParquetColumn> columns = first.footer().columns();
-        List<Layout.Field> named = isPlain(columns)
-                ? columns.stream().map(ParquetSurvey::fieldOf).toList()
-                : Failures.reading(first.entry().path(), () -> describe(first));
-        int withRows =
-                (int) files.stream().filter(file -> file.footer().rows() > 0).count();
+    private synchronized Group add(Footer footer) {
+        Group group = groups.computeIfAbsent(footer.columns(), _ -> {
+            schemaBytes += footer.schema().remaining();
+            if (schemaBytes > MAX_SCHEMA_BYTES) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "with this file, the different lists of columns of one input exceed " + (MAX_SCHEMA_BYTES >> 20)
+                                + " MiB. Write the files with the same columns in the same order.");
+            }
+            return new Group(footer);
+        });
+        group.add(footer);
+        return group;
+    }
+
+    private Layout layout(Group group) {
+        List<List<String>> described = isPlain(group.columns) ? List.of() : describe(group.schema);
         List<Layout.Field> fields = new ArrayList<>();
-        for (int position = 0; position < columns.size(); position++) {
-            Layout.Field field = named.get(position);
+        for (int position = 0; position < group.columns.size(); position++) {
+            ParquetColumn column = group.columns.get(position);
+            List<String> row = described.size() == group.columns.size() ? described.get(position) : List.of();
+            Optional<Type> type = typeOf(column, row.isEmpty() ? null : row.get(1));
             fields.add(new Layout.Field(
-                    field.name(), field.type(), field.votes() * withRows, storedBytes(files, columns.get(position))));
+                    row.isEmpty() ? column.name() : row.getFirst(),
+                    type.orElse(row.contains(ONLY_NULLS) ? Type.INTEGER : Type.VARCHAR),
+                    type.isPresent() ? group.filesWithRows : 0,
+                    group.storedBytes[position]));
         }
         return new Layout(fields, options, null);
+    }
+
+    /** Empty if it has only NULLs or a type that plans lack, which matters only to a scan of this column. */
+    private Optional<Type> typeOf(ParquetColumn column, @Nullable String described) {
+        ParquetColumn.Flat flat = column.flat();
+        if (flat != null && (described == null || !flat.type().equals(Type.BLOB))) {
+            return Optional.of(flat.type());
+        }
+        return described == null || described.equals(ONLY_NULLS)
+                ? Optional.empty()
+                : StoredTypes.of(column, described, database::type);
     }
 
     /** Otherwise only DuckDB knows the columns' types, or the names that it gives to namesakes. */
@@ -94,44 +163,19 @@ final class ParquetSurvey {
                         == columns.size();
     }
 
-    private static Layout.Field fieldOf(ParquetColumn column) {
-        ParquetColumn.Flat flat = Objects.requireNonNull(column.flat());
-        return new Layout.Field(column.name(), flat.type(), 1, 0);
-    }
-
-    private List<Layout.Field> describe(Found found) {
-        try (OpenFile file = store.open(found.entry())) {
-            ByteRange footer = new ByteRange(file.size() - found.footerBytes(), file.size());
-            String path =
-                    Sql.literal(Glob.escape(file.localPath(List.of(footer)).toString()));
-            String arguments = Layout.arguments(options);
-            return database.rows("DESCRIBE FROM read_parquet(" + path + arguments + ")").stream()
-                    .map(row -> fieldOf(row.get(0), row.get(1)))
-                    .toList();
-        }
-    }
-
-    private Layout.Field fieldOf(String name, String type) {
+    /** Each column's name and type. Nothing if DuckDB refuses the schema, whose flat columns we can still read. */
+    private List<List<String>> describe(ByteBuffer schema) {
+        Path empty = Scratch.write(Scratch.newPath(".parquet"), Trailer.emptyFile(schema));
         try {
-            return switch (type) {
-                case "\"NULL\"" -> new Layout.Field(name, Type.INTEGER, 0, 0);
-                case "TIMESTAMPTZ_NS" -> new Layout.Field(name, Type.of(Type.Kind.TIMESTAMPTZ), 1, 0);
-                default -> new Layout.Field(name, database.type(type), 1, 0);
-            };
-        } catch (ReckonException e) {
-            throw new ReckonException(e.kind(), "in column " + name + ", " + e.getMessage(), e);
-        }
-    }
-
-    private static long storedBytes(List<Found> files, ParquetColumn column) {
-        double bytes = 0;
-        for (Found file : files) {
-            for (Footer.RowGroup group : file.footer().groups()) {
-                for (ByteRange range : group.ranges(column)) {
-                    bytes += (double) range.length() * file.footer().rows() / Math.max(1, group.rows());
-                }
+            return database.rows("DESCRIBE FROM read_parquet(" + Sql.literal(Glob.escape(empty.toString()))
+                    + Layout.arguments(options) + ")");
+        } catch (ReckonException refused) {
+            if (options.isEmpty()) {
+                return List.of();
             }
+            throw refused;
+        } finally {
+            Scratch.delete(empty);
         }
-        return (long) bytes;
     }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import reckon.columns.Queries;
 import reckon.parquet.Workspace;
 import reckon.plan.Split;
-import reckon.plan.Type;
 
 /** An open file whose fingerprint has been checked, read in its format. */
 sealed interface Pieces permits ParquetPieces, CsvPieces {
@@ -21,10 +20,8 @@ sealed interface Pieces permits ParquetPieces, CsvPieces {
     /**
      * For samples: a table for DuckDB with the file's columns, and about so many rows or more from a piece on.
      *
+     * @param wanted the positions of the only columns that will be read
      * @param spare a scratch file that it may write
      */
-    String firstRows(int piece, int rows, Path spare);
-
-    /** For samples: a column of that table as a type, with NULL for a value that does not fit. */
-    String convert(String column, String name, Type type);
+    String firstRows(int piece, int rows, List<Integer> wanted, Path spare);
 }

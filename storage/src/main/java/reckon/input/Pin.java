@@ -4,10 +4,12 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import reckon.input.types.Widening;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
+import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
 
 /**
@@ -16,6 +18,7 @@ import reckon.sql.Sql;
  * @param modifiedMillis the newest among its copies. It guards a run against a rewrite that the fingerprint cannot see,
  *     but is no part of the fingerprint, or a night that was copied again would pass for a new one and be billed twice.
  * @param constants the columns that come from its path, by {@link Layout#keyOf key}, as SQL
+ * @param folderKeys likewise, but as its folders spell them
  */
 public record Pin(
         Format format,
@@ -23,26 +26,37 @@ public record Pin(
         long modifiedMillis,
         Layout layout,
         SortedMap<String, String> constants,
+        SortedMap<String, String> folderKeys,
         boolean unionByName) {
 
     Store.Entry entry() {
         return new Store.Entry(file.path(), file.bytes(), modifiedMillis, file.fingerprint());
     }
 
-    /** SQL for a column that has one value throughout the file, or null if the file stores it. */
+    /**
+     * SQL for a column that has one value throughout the file, or null if the file stores it. What is stored wins over a
+     * folder's name, which may say less, as a day does of a time, or something else.
+     */
     @Nullable
     String constantOf(String name, Type type) {
-        String constant = constants.get(Layout.keyOf(name));
-        if (constant == null && layout.positionOf(name) >= 0) {
+        if (layout.positionOf(name) >= 0) {
             return null;
         }
-        if (constant == null && !unionByName) {
+        String constant = constants.get(Layout.keyOf(name));
+        if (constant != null) {
+            return constant;
+        }
+        String spelled = folderKeys.get(Layout.keyOf(name));
+        if (spelled != null) {
+            return HivePartitions.valueOf(file.path(), name, spelled, type);
+        }
+        if (!unionByName) {
             throw new ReckonException(
                     DATA,
-                    file.path() + " has no column " + Sql.identifier(name)
+                    file.path() + " has no column " + Sql.identifier(name) + ", only " + layout.names()
                             + ". With union_by_name = true it is read as NULL.");
         }
-        return "CAST(" + (constant == null ? "NULL" : constant) + " AS " + type.sql() + ")";
+        return "CAST(NULL AS " + type.sql() + ")";
     }
 
     /** The position of a stored column whose values all fit the type. */
@@ -50,13 +64,20 @@ public record Pin(
         int position = layout.positionOf(name);
         Layout.Field stored = layout.fields().get(position);
         // CSV has no types of its own; each value is checked as it is converted.
-        if (format == Format.PARQUET && stored.votes() > 0 && !Widening.fits(stored.type(), type, unionByName)) {
+        if (format == Format.PARQUET && stored.votes() > 0 && !fits(stored.type(), type)) {
             throw new ReckonException(
                     DATA,
                     file.path() + " has the column " + Sql.identifier(name) + " as " + stored.type()
-                            + ", but other files of this input have it as " + type
-                            + ", and no type holds both without loss.");
+                            + ", but other files or the options of this input have it as " + type
+                            + (stored.type().kind() == type.kind() && Widening.fits(stored.type(), type, true)
+                                    ? ". With union_by_name = true, a missing field is read as NULL."
+                                    : ", and no type holds both without loss. Read such files apart, and cast them."));
         }
         return position;
+    }
+
+    /** A table of an earlier run can be read in the type that it was published from. */
+    private boolean fits(Type stored, Type type) {
+        return Widening.fits(stored, type, unionByName) || Widening.fits(stored, PublishedTypes.of(type), false);
     }
 }

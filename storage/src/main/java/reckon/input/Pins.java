@@ -57,8 +57,9 @@ final class Pins {
         int time = start + LAYOUT_DIGITS;
         Layout layout = decode(entry(LAYOUT + Integer.parseInt(entry(FILES), start, time, RADIX)));
         SortedMap<String, String> constants = new TreeMap<>();
+        SortedMap<String, String> folderKeys = new TreeMap<>();
         if (Boolean.parseBoolean(entry(HIVE))) {
-            HivePartitions.valuesOf(pinned.path()).forEach((name, value) -> constants.put(Layout.keyOf(name), value));
+            HivePartitions.keysOf(pinned.path()).forEach((name, value) -> folderKeys.put(Layout.keyOf(name), value));
         }
         if (source.dialect().containsKey(FILENAME)) {
             String prefix = source.spec().published() ? "published/" : "";
@@ -66,7 +67,13 @@ final class Pins {
         }
         long modifiedMillis = Long.parseLong(entry(FILES), time, time + TIME_DIGITS, RADIX);
         return new Pin(
-                source.spec().format(), pinned, modifiedMillis, layout, constants, Boolean.parseBoolean(entry(UNION)));
+                source.spec().format(),
+                pinned,
+                modifiedMillis,
+                layout,
+                constants,
+                folderKeys,
+                Boolean.parseBoolean(entry(UNION)));
     }
 
     boolean isFilename(String column) {

@@ -1,13 +1,10 @@
 package reckon.input;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import reckon.input.InputSite.SampleRequest;
-import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
-import reckon.sql.Sql;
 
 /** A sample is the start of a few pieces, evenly spaced by rows. Reading further into a piece costs all before it. */
 final class Sampling {
@@ -16,11 +13,15 @@ final class Sampling {
     private static final int ROWS = 16_384;
     private static final int MAX_WHOLE_FILES = 32;
 
+    private static final long SOURCE_BYTES = 16 << 20;
+    private static final long RUN_BYTES = 128 << 20;
+
     private record Place(int file, int piece) {}
 
     private Sampling() {}
 
-    static List<SampleRequest> requests(String root, Source source) {
+    /** @param sources how many the run has */
+    static List<SampleRequest> requests(String root, Source source, int sources) {
         if (source.fields().isEmpty()) {
             return List.of();
         }
@@ -28,9 +29,16 @@ final class Sampling {
         List<Place> places = whole ? everyFile(source) : spread(source);
         Pins pins = new Pins(source);
         int rows = whole ? ROWS : ROWS / Math.max(1, places.size());
+        long bytes = Math.min(SOURCE_BYTES, RUN_BYTES / Math.max(1, sources)) / Math.max(1, places.size());
         return places.stream()
                 .map(place -> new SampleRequest(
-                        root, source.spec().published(), pins.get(place.file()), source.fields(), place.piece(), rows))
+                        root,
+                        source.spec().published(),
+                        pins.get(place.file()),
+                        source.fields(),
+                        place.piece(),
+                        rows,
+                        bytes))
                 .toList();
     }
 
@@ -58,27 +66,5 @@ final class Sampling {
             places.add(new Place(file, (int) ((row - before) * pinned.pieces() / pinned.rows())));
         }
         return places.stream().distinct().toList();
-    }
-
-    static String query(SampleRequest request, OpenFile file, Path spare) {
-        Pieces pieces = Pieces.of(request.pin(), file);
-        String columns = Sql.commas(
-                request.fields(),
-                field -> valueOf(request.pin(), pieces, field) + " AS " + Sql.identifier(field.name()));
-        return "SELECT " + columns + " FROM " + pieces.firstRows(request.piece(), request.rows(), spare) + " LIMIT "
-                + request.rows();
-    }
-
-    private static String valueOf(Pin pin, Pieces pieces, Source.Field field) {
-        try {
-            String constant = pin.constantOf(field.name(), field.type());
-            return constant != null
-                    ? constant
-                    : pieces.convert(
-                            "#" + (pin.positionOf(field.name(), field.type()) + 1), field.name(), field.type());
-        } catch (ReckonException refused) {
-            // Only a scan of this column may fail the run, and there may be none.
-            return "CAST(NULL AS " + field.type().sql() + ")";
-        }
     }
 }

@@ -15,11 +15,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.input.InputSite.Survey;
+import reckon.input.types.Widening;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
+import reckon.sql.PublishedTypes;
 
 /**
  * Settles a source's columns: every name that some file has, in a type that does not depend on the files' order. A
@@ -71,18 +73,23 @@ final class SharedFields {
                     .forEach(field -> fields.put(
                             Layout.keyOf(field.name()), new Source.Field(field.name(), field.type(), columnBytes)));
         } else if (format == Format.CSV && !options.isList("types")) {
-            options.fields("types").forEach(field -> checkKnown(field.name(), fields));
+            options.fields("types").forEach(field -> checkKnown(field.name(), files.getFirst(), fields));
         }
         if (fields.isEmpty()) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
                     files.getFirst().file().path() + " is empty, and no other file says which columns this input has.");
         }
+        options.filenameColumn().ifPresent(name -> checkNoPartition(name, partitions));
         addFilename(fields, options);
-        partitions.forEach(partition -> fields.merge(
-                Layout.keyOf(partition.name()),
-                partition,
-                (stored, _) -> new Source.Field(stored.name(), partition.type(), 0)));
+        partitions.forEach(partition -> fields.putIfAbsent(Layout.keyOf(partition.name()), partition));
+        if (format == Format.PARQUET) {
+            // Otherwise a HUGEINT or an INTERVAL would be one only on the first night, when there is no file.
+            options.fields("columns").stream()
+                    .filter(declared -> !PublishedTypes.of(declared.type()).equals(declared.type()))
+                    .forEach(declared -> retype(fields, declared));
+        }
+        options.fields("hive_types").forEach(declared -> retype(fields, declared));
         return List.copyOf(fields.values());
     }
 
@@ -101,9 +108,26 @@ final class SharedFields {
         return List.copyOf(fields.values());
     }
 
-    private static void checkKnown(String name, Map<String, Source.Field> fields) {
+    private static void retype(Map<String, Source.Field> fields, Source.Field declared) {
+        fields.computeIfPresent(
+                Layout.keyOf(declared.name()),
+                (_, field) -> new Source.Field(field.name(), declared.type(), field.bytes()));
+    }
+
+    private static void checkNoPartition(String name, List<Source.Field> partitions) {
+        if (partitions.stream()
+                .anyMatch(partition -> Layout.keyOf(partition.name()).equals(Layout.keyOf(name)))) {
+            throw new ReckonException(
+                    USAGE, "The folders have a key " + name + " already. Choose another with filename = 'name'.");
+        }
+    }
+
+    private static void checkKnown(String name, AgreedFile first, Map<String, Source.Field> fields) {
         if (!fields.containsKey(Layout.keyOf(name))) {
-            throw new ReckonException(USAGE, "The option types names the column " + name + ", which no file has.");
+            throw new ReckonException(
+                    USAGE,
+                    "The option types names the column " + name + ", which no file has. "
+                            + first.file().path() + " has " + first.layout().names() + ".");
         }
     }
 

@@ -55,7 +55,7 @@ public final class Bounds {
         long factor = switch (column.stored()) {
             case INT32, INT64 -> 1;
             case MILLISECONDS -> 1000;
-            case BIT, UINT32, FLOAT, NANOSECONDS, INT96, BIG_ENDIAN, BYTES -> 0;
+            case BIT, UINT32, FLOAT, NANOSECONDS, INT96, BIG_ENDIAN, RESCALED, BYTES -> 0;
         };
         if (factor == 0
                 || !isSigned(column.type())

@@ -116,7 +116,7 @@ final class ByteValues implements Values {
     private void append(byte[] bytes, int start, int length) {
         int used = offsets[spelled];
         if (length > data.length - used) {
-            data = Arrays.copyOf(data, Math.addExact(Math.addExact(used, length), used / 2));
+            data = Arrays.copyOf(data, Workspace.affordable((long) used + length + used / 2));
         }
         System.arraycopy(bytes, start, data, used, length);
         offsets[++spelled] = used + length;

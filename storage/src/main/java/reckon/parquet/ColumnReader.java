@@ -6,12 +6,15 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
 import reckon.parquet.ParquetColumn.Stored;
+import reckon.plan.ReckonException;
 import reckon.plan.Type;
 
 /** Reads one flat column of one row group, forwards, at the rows that are asked for. */
 public final class ColumnReader {
     private final String name;
     private final Flat column;
+    private final Leaf leaf;
+    private final LegacyCalendar calendar;
     private final long groupRows;
     private final Workspace workspace;
     private final PageReader pages;
@@ -30,6 +33,8 @@ public final class ColumnReader {
     public ColumnReader(RandomAccess file, Footer.RowGroup group, ParquetColumn source, Workspace workspace) {
         name = source.name();
         column = Objects.requireNonNull(source.flat());
+        leaf = source.leaves().getFirst();
+        calendar = group.calendar();
         groupRows = group.rows();
         this.workspace = workspace;
         pages = new PageReader(file, group.chunks().get(source.firstLeaf()), workspace);
@@ -51,6 +56,9 @@ public final class ColumnReader {
     public Vector read(long firstRow, long endRow, int[] rows, int count) {
         try {
             Vector vector = gather(firstRow, rows, count);
+            if (vector instanceof Vector.Longs longs) {
+                calendar.rebase(leaf, longs.values());
+            }
             if (pageEndRow <= endRow) {
                 releasePage();
             }
@@ -61,6 +69,8 @@ public final class ColumnReader {
             return vector;
         } catch (MalformedParquetException | IndexOutOfBoundsException | ArithmeticException e) {
             throw new MalformedParquetException("in column " + name + ", " + e.getMessage(), e);
+        } catch (ReckonException e) {
+            throw new ReckonException(e.kind(), "in column " + name + ", " + e.getMessage(), e);
         }
     }
 

@@ -3,10 +3,15 @@ package reckon.parquet;
 import static reckon.parquet.ByteCursor.intAt;
 import static reckon.parquet.ByteCursor.longAt;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
 import reckon.parquet.ParquetColumn.Stored;
+import reckon.plan.ReckonException;
+import reckon.plan.Type;
 
 /** Numbers, times and booleans. A dictionary is never decoded: its page is read at the codes as a PLAIN page is. */
 final class FixedValues implements Values {
@@ -15,6 +20,7 @@ final class FixedValues implements Values {
     private static final long JULIAN_DAY_OF_1970 = 2_440_588;
     private static final long MICROSECONDS_A_DAY = 86_400_000_000L;
 
+    private final Flat column;
     private final Stored stored;
     private final int width;
     private final boolean wide;
@@ -28,6 +34,7 @@ final class FixedValues implements Values {
     private int added;
 
     FixedValues(Flat column, Workspace workspace) {
+        this.column = column;
         stored = column.stored();
         width = column.width();
         wide = column.type().width() > 18;
@@ -74,6 +81,7 @@ final class FixedValues implements Values {
             case UINT32 -> addInts(bytes, start, indexes, count, 0xffffffffL);
             case INT64 -> addLongs(bytes, start, indexes, count);
             case BIG_ENDIAN -> addBigEndian(bytes, start, indexes, count);
+            case RESCALED -> addRescaled(bytes, start, indexes, count);
             case FLOAT, MILLISECONDS, NANOSECONDS, INT96, BYTES -> addConverted(bytes, start, indexes, count);
         }
         added += count;
@@ -108,6 +116,25 @@ final class FixedValues implements Values {
         }
     }
 
+    private void addRescaled(byte[] bytes, int start, int[] indexes, int count) {
+        Type type = column.type();
+        for (int i = 0; i < count; i++) {
+            BigDecimal value =
+                    new BigDecimal(new BigInteger(bytes, start + indexes[i] * width, width), column.storedScale());
+            BigDecimal kept = value.setScale(type.scale(), RoundingMode.DOWN);
+            if (kept.precision() > type.width() || kept.compareTo(value) != 0) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "the value " + value.stripTrailingZeros().toPlainString() + " does not fit " + type
+                                + ", and no decimal has more than 38 digits. Round it in the export.");
+            }
+            low[added + i] = kept.unscaledValue().longValue();
+            if (wide) {
+                high[added + i] = kept.unscaledValue().shiftRight(Long.SIZE).longValue();
+            }
+        }
+    }
+
     private void addConverted(byte[] bytes, int start, int[] indexes, int count) {
         for (int i = 0; i < count; i++) {
             int at = start + indexes[i] * width;
@@ -115,7 +142,7 @@ final class FixedValues implements Values {
                 low[added + i] = Double.doubleToRawLongBits(Float.intBitsToFloat(intAt(bytes, at)));
             } else if (stored == Stored.INT96) {
                 long days = intAt(bytes, at + Long.BYTES) - JULIAN_DAY_OF_1970;
-                low[added + i] = Math.multiplyExact(days, MICROSECONDS_A_DAY) + longAt(bytes, at) / 1000;
+                low[added + i] = Math.multiplyExact(days, MICROSECONDS_A_DAY) + microseconds(longAt(bytes, at));
             } else {
                 low[added + i] = microseconds(longAt(bytes, at));
             }
@@ -126,10 +153,15 @@ final class FixedValues implements Values {
         if (ticks == Long.MAX_VALUE || ticks == -Long.MAX_VALUE) {
             return ticks;
         }
-        if (stored == Stored.NANOSECONDS && ticks % 1000 != 0) {
-            throw new MalformedParquetException("an instant has nanoseconds, which TIMESTAMPTZ cannot hold");
+        if (stored == Stored.MILLISECONDS) {
+            return Math.multiplyExact(ticks, 1000);
         }
-        return stored == Stored.NANOSECONDS ? ticks / 1000 : Math.multiplyExact(ticks, 1000);
+        if (ticks % 1000 != 0) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "an instant has nanoseconds, which TIMESTAMPTZ cannot hold. Export it in microseconds.");
+        }
+        return ticks / 1000;
     }
 
     @Override

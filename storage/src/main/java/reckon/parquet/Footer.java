@@ -1,7 +1,6 @@
 package reckon.parquet;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,65 +11,54 @@ import reckon.columns.Vector;
  * What a Parquet file says of itself.
  *
  * @param columns the top-level ones
+ * @param schema their bytes in the footer
  * @param groups the first of its {@code groupCount} row groups, as many as were asked for
  */
-public record Footer(List<ParquetColumn> columns, long rows, int groupCount, List<RowGroup> groups) {
-    private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-    private static final int TRAILER_BYTES = 8;
-    private static final int FIRST_READ_BYTES = 16 << 10;
-    private static final int MAX_BYTES = 512 << 20;
+public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, int groupCount, List<RowGroup> groups) {
+    /**
+     * @param chunks one for each leaf of the schema
+     * @param calendar known only if all row groups were asked for, since it follows them
+     */
+    public record RowGroup(long rows, List<Chunk> chunks, LegacyCalendar calendar) {
+        List<Chunk> chunksOf(ParquetColumn column) {
+            return chunks.subList(
+                    column.firstLeaf(), column.firstLeaf() + column.leaves().size());
+        }
 
-    /** @param chunks one for each leaf of the schema */
-    public record RowGroup(long rows, List<Chunk> chunks) {
         /** The stored bytes of a column, with those of its children. */
         public List<ByteRange> ranges(ParquetColumn column) {
-            List<ByteRange> ranges = new ArrayList<>(column.leaves());
-            for (int leaf = 0; leaf < column.leaves(); leaf++) {
-                ranges.add(chunks.get(column.firstLeaf() + leaf).range());
+            List<ByteRange> ranges = new ArrayList<>(column.leaves().size());
+            for (Chunk chunk : chunksOf(column)) {
+                ranges.add(chunk.range());
             }
             return ranges;
         }
 
         /** The least and the greatest value of a column, if the footer has them. */
         public Optional<Vector> bounds(ParquetColumn column) {
+            long least = calendar.agreesFrom(column.leaves().getFirst()).orElse(Long.MIN_VALUE);
             return Optional.ofNullable(column.flat())
-                    .flatMap(chunks.get(column.firstLeaf()).bounds()::of);
+                    .flatMap(chunks.get(column.firstLeaf()).bounds()::of)
+                    .filter(bounds -> !(bounds instanceof Vector.Longs longs) || longs.values()[0] >= least);
         }
 
         public long uncompressedBytes(ParquetColumn column) {
-            return chunks.subList(column.firstLeaf(), column.firstLeaf() + column.leaves()).stream()
-                    .mapToLong(Chunk::uncompressedBytes)
-                    .sum();
+            return chunksOf(column).stream().mapToLong(Chunk::uncompressedBytes).sum();
         }
     }
 
     /** The pages of one leaf column in one row group. */
-    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes) {}
+    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes, long values) {}
 
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
-        long size = file.size();
-        if (size < MAGIC.length + TRAILER_BYTES) {
-            throw new MalformedParquetException("it has only " + size + " bytes");
-        }
-        int tailBytes = (int) Math.min(size, FIRST_READ_BYTES);
-        byte[] tail = file.read(size - tailBytes, tailBytes);
-        if (!Arrays.equals(tail, tailBytes - MAGIC.length, tailBytes, MAGIC, 0, MAGIC.length)) {
-            throw new MalformedParquetException("it does not end in PAR1, so it is cut short, encrypted or no Parquet");
-        }
-        long length = Integer.toUnsignedLong(ByteCursor.intAt(tail, tailBytes - TRAILER_BYTES)) + TRAILER_BYTES;
-        if (length > Math.min(MAX_BYTES, size - MAGIC.length)) {
-            throw new MalformedParquetException("its footer claims " + length + " bytes");
-        }
-        return length <= tailBytes
-                ? Arrays.copyOfRange(tail, tailBytes - (int) length, tailBytes)
-                : file.read(size - length, (int) length);
+        return new Trailer(file).footer();
     }
 
     /** Stops after {@code maxGroups} row groups, which are nearly all of a footer. */
     public static Footer parse(byte[] bytes, int maxGroups) {
         try {
-            return parse(new Thrift(bytes, bytes.length - TRAILER_BYTES), maxGroups);
+            return parse(new Thrift(bytes, bytes.length - Trailer.BYTES), maxGroups);
         } catch (IndexOutOfBoundsException | ArithmeticException e) {
             throw new MalformedParquetException("its footer is damaged: " + e.getMessage(), e);
         }
@@ -78,14 +66,21 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
 
     private static Footer parse(Thrift thrift, int maxGroups) {
         List<ParquetColumn> columns = List.of();
+        ByteBuffer schema = ByteBuffer.allocate(0);
         long rows = -1;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
-                case 2 -> columns = SchemaParser.parse(thrift);
+                case 2 -> {
+                    int start = thrift.position;
+                    columns = SchemaParser.parse(thrift);
+                    schema = ByteBuffer.wrap(Arrays.copyOfRange(thrift.bytes, start, thrift.position));
+                }
                 case 3 -> rows = thrift.zigzag();
                 case 4 -> {
                     if (!columns.isEmpty() && rows >= 0) {
-                        return withGroups(columns, rows, thrift, maxGroups);
+                        int count = thrift.list();
+                        return new Footer(
+                                columns, schema, rows, count, groups(thrift, columns, rows, count, maxGroups));
                     }
                     thrift.skip();
                 }
@@ -95,19 +90,26 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         throw new MalformedParquetException("its footer lacks columns, a row count or row groups");
     }
 
-    private static Footer withGroups(List<ParquetColumn> columns, long rows, Thrift thrift, int maxGroups) {
-        int leaves = columns.getLast().firstLeaf() + columns.getLast().leaves();
-        int count = thrift.list();
+    private static List<RowGroup> groups(
+            Thrift thrift, List<ParquetColumn> columns, long rows, int count, int maxGroups) {
+        int leaves = columns.getLast().firstLeaf() + columns.getLast().leaves().size();
         List<RowGroup> groups = new ArrayList<>();
         long groupRows = 0;
         while (groups.size() < Math.min(count, maxGroups)) {
             groups.add(rowGroup(thrift, leaves));
             groupRows += groups.getLast().rows();
         }
-        if (groups.size() == count && groupRows != rows) {
+        if (groups.size() < count) {
+            return groups;
+        }
+        if (groupRows != rows) {
             throw new MalformedParquetException("it claims " + rows + " rows, but its row groups have " + groupRows);
         }
-        return new Footer(columns, rows, count, groups);
+        if (thrift.field(4) == 5) {
+            LegacyCalendar calendar = LegacyCalendar.parse(thrift);
+            groups.replaceAll(group -> new RowGroup(group.rows(), group.chunks(), calendar));
+        }
+        return groups;
     }
 
     private static RowGroup rowGroup(Thrift thrift, int leaves) {
@@ -118,16 +120,21 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
                 case 1 -> {
                     for (int left = thrift.list(); left > 0; left--) {
                         addChunk(thrift, chunks);
+                        requireMatch(chunks.size() <= leaves);
                     }
                 }
                 case 3 -> rows = thrift.zigzag();
                 default -> thrift.skip();
             }
         }
-        if (rows < 0 || chunks.size() != leaves) {
+        requireMatch(rows >= 0 && chunks.size() == leaves);
+        return new RowGroup(rows, chunks, LegacyCalendar.NONE);
+    }
+
+    private static void requireMatch(boolean matches) {
+        if (!matches) {
             throw new MalformedParquetException("a row group does not match its schema");
         }
-        return new RowGroup(rows, chunks);
     }
 
     private static void addChunk(Thrift thrift, List<Chunk> chunks) {
@@ -147,6 +154,7 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
     private static Chunk chunk(Thrift thrift) {
         int codec = 0;
         long uncompressed = 0;
+        long values = 0;
         long length = 0;
         long data = 0;
         long dictionary = 0;
@@ -154,6 +162,7 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
                 case 4 -> codec = thrift.integer();
+                case 5 -> values = thrift.zigzag();
                 case 6 -> uncompressed = thrift.zigzag();
                 case 7 -> length = thrift.zigzag();
                 case 9 -> data = thrift.zigzag();
@@ -170,6 +179,6 @@ public record Footer(List<ParquetColumn> columns, long rows, int groupCount, Lis
         if (start < 0 || length < 0) {
             throw new MalformedParquetException("a column has a negative offset or size");
         }
-        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds, uncompressed);
+        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds, uncompressed, values);
     }
 }

@@ -54,8 +54,21 @@ final class PageReader {
         return header;
     }
 
-    /** The decompressed body of the page of the last header, in a buffer borrowed from the workspace. */
-    ByteCursor body(PageHeader header, boolean numbers) {
+    /** Reads as many pages as have so many values, unless their writer gave them no checksums. */
+    void verifyAll(long values) {
+        for (long left = values; left > 0; ) {
+            PageHeader header = nextHeader();
+            if (!header.hasChecksum && left == values && header.type != PageHeader.DICTIONARY) {
+                return;
+            }
+            if (header.hasChecksum) {
+                var _ = stored(header);
+            }
+            left -= header.type == PageHeader.DICTIONARY ? 0 : header.values;
+        }
+    }
+
+    private byte[] stored(PageHeader header) {
         int withNextHeader = header.storedBytes + (int) Math.min(HEADER_BYTES, end - next);
         byte[] stored = workspace.stored(withNextHeader);
         file.read(next - header.storedBytes, ByteBuffer.wrap(stored, 0, withNextHeader));
@@ -63,6 +76,12 @@ final class PageReader {
         if (header.hasChecksum) {
             verify(header, stored);
         }
+        return stored;
+    }
+
+    /** The decompressed body of the page of the last header, in a buffer borrowed from the workspace. */
+    ByteCursor body(PageHeader header, boolean numbers) {
+        byte[] stored = stored(header);
         byte[] page = workspace.borrow(header.plainBytes);
         int levelBytes = header.repetitionBytes + header.definitionBytes;
         System.arraycopy(stored, 0, page, 0, levelBytes);

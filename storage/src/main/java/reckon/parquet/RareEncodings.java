@@ -11,6 +11,7 @@ final class RareEncodings {
         if (count == 0) {
             return page;
         }
+        var _ = Workspace.affordable((long) count * Long.BYTES);
         return switch (encoding) {
             case PageHeader.DELTA_BINARY_PACKED -> integers(deltas(page, count), width);
             case PageHeader.DELTA_LENGTH_BYTE_ARRAY -> byteArrays(new long[count], page, width);
@@ -21,7 +22,7 @@ final class RareEncodings {
     }
 
     private static ByteCursor allocate(long bytes) {
-        return new ByteCursor(new byte[Math.toIntExact(bytes + ByteCursor.PADDING)], 0, (int) bytes);
+        return new ByteCursor(new byte[Workspace.affordable(bytes + ByteCursor.PADDING)], 0, (int) bytes);
     }
 
     private static ByteCursor integers(long[] values, int width) {

@@ -11,6 +11,17 @@ import reckon.plan.Type.Kind;
 
 /** Gives the common flat columns the types that DuckDB gives them, and leaves every other column to it. */
 final class SchemaParser {
+    private static final int MAX_ELEMENTS = 20_000;
+
+    /** DuckDB walks a schema by recursion, and its stack overflowing would end the process. */
+    private static final int MAX_DEPTH = 64;
+
+    private static final int MAX_DIGITS = 38;
+    private static final int MAX_WIDE_DIGITS = 100;
+
+    /** What a wider decimal keeps after the point at least: as much as BigQuery's NUMERIC beside its BIGNUMERIC. */
+    private static final int KEPT_SCALE = 9;
+
     private static final int ABSENT = -1;
 
     private static final int BOOLEAN = 0;
@@ -42,8 +53,11 @@ final class SchemaParser {
     private static final int LOGICAL_STRING = 1;
     private static final int LOGICAL_DECIMAL = 5;
     private static final int LOGICAL_DATE = 6;
+    private static final int LOGICAL_TIME = 7;
     private static final int LOGICAL_TIMESTAMP = 8;
     private static final int LOGICAL_INTEGER = 10;
+    private static final int LOGICAL_GEOMETRY = 17;
+    private static final int LOGICAL_GEOGRAPHY = 18;
 
     private static final int MILLIS = 1;
     private static final int MICROS = 2;
@@ -63,28 +77,60 @@ final class SchemaParser {
 
     static List<ParquetColumn> parse(Thrift thrift) {
         int elementsLeft = thrift.list() - 1;
+        if (elementsLeft > MAX_ELEMENTS) {
+            throw new MalformedParquetException(
+                    "it has " + elementsLeft + " columns, nested ones counted, and the limit is " + MAX_ELEMENTS);
+        }
         int count = new SchemaParser(thrift).children;
         List<ParquetColumn> columns = new ArrayList<>();
         int firstLeaf = 0;
-        while (columns.size() < count) {
+        while (columns.size() < count && elementsLeft > 0) {
             int start = thrift.position;
             SchemaParser top = new SchemaParser(thrift);
-            int leaves = top.children == 0 ? 1 : 0;
-            elementsLeft--;
-            for (long pending = top.children; pending > 0; elementsLeft--) {
-                int children = new SchemaParser(thrift).children;
-                pending += children - 1L;
-                leaves += children == 0 ? 1 : 0;
-            }
+            List<Leaf> leaves = new ArrayList<>();
+            elementsLeft -= top.readSubtree(thrift, leaves, 0);
             CRC32C signature = new CRC32C();
             signature.update(thrift.bytes, start, thrift.position - start);
-            columns.add(new ParquetColumn(top.name, firstLeaf, leaves, top.flat(), signature.getValue()));
-            firstLeaf += leaves;
+            columns.add(new ParquetColumn(top.name, firstLeaf, List.copyOf(leaves), top.flat(), signature.getValue()));
+            firstLeaf += leaves.size();
         }
-        if (elementsLeft != 0) {
+        if (elementsLeft != 0 || columns.size() != count) {
             throw new MalformedParquetException("its schema is not a tree");
         }
         return columns;
+    }
+
+    /** Returns the number of its elements, with this one. */
+    private int readSubtree(Thrift thrift, List<Leaf> leaves, int depth) {
+        if (depth > MAX_DEPTH) {
+            throw new MalformedParquetException("a column is nested more than " + MAX_DEPTH + " levels deep");
+        }
+        if (children <= 0) {
+            leaves.add(leaf());
+        }
+        int elements = 1;
+        for (int child = 0; child < children && elements <= MAX_ELEMENTS; child++) {
+            elements += new SchemaParser(thrift).readSubtree(thrift, leaves, depth + 1);
+        }
+        return elements;
+    }
+
+    private Leaf leaf() {
+        if (physical == INT96) {
+            return Leaf.INT96;
+        }
+        if (logical == LOGICAL_TIMESTAMP) {
+            return !utc ? Leaf.ORDINARY : unit == NANOS ? Leaf.NANOSECOND_INSTANT : Leaf.INSTANT;
+        }
+        if (logical == LOGICAL_TIME && unit == NANOS) {
+            return Leaf.NANOSECOND_TIME;
+        }
+        return switch (converted) {
+            case DATE -> Leaf.DATE;
+            case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> Leaf.INSTANT;
+            case DECIMAL -> precision > MAX_DIGITS ? Leaf.WIDE_DECIMAL : Leaf.ORDINARY;
+            default -> Leaf.ORDINARY;
+        };
     }
 
     private SchemaParser(Thrift thrift) {
@@ -107,10 +153,21 @@ final class SchemaParser {
     private void readLogicalType(Thrift thrift) {
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             logical = id;
-            if (id == LOGICAL_TIMESTAMP) {
-                readTimestamp(thrift);
-            } else {
-                thrift.skip();
+            switch (id) {
+                case LOGICAL_TIME, LOGICAL_TIMESTAMP -> readTimestamp(thrift);
+                case LOGICAL_DECIMAL -> readDecimal(thrift);
+                default -> thrift.skip();
+            }
+        }
+    }
+
+    private void readDecimal(Thrift thrift) {
+        converted = DECIMAL;
+        for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
+            switch (id) {
+                case 1 -> scale = thrift.integer();
+                case 2 -> precision = thrift.integer();
+                default -> thrift.skip();
             }
         }
     }
@@ -138,6 +195,7 @@ final class SchemaParser {
             case ABSENT -> converted == ABSENT ? bare() : annotated();
             case LOGICAL_TIMESTAMP -> physical == INT64 ? timestamp() : null;
             case LOGICAL_STRING, LOGICAL_DECIMAL, LOGICAL_DATE, LOGICAL_INTEGER -> annotated();
+            case LOGICAL_GEOMETRY, LOGICAL_GEOGRAPHY -> bare();
             default -> null;
         };
     }
@@ -147,7 +205,7 @@ final class SchemaParser {
             case BOOLEAN -> as(Kind.BOOLEAN, Stored.BIT);
             case INT32 -> as(Kind.INTEGER, Stored.INT32);
             case INT64 -> as(Kind.BIGINT, Stored.INT64);
-            case INT96 -> as(Kind.TIMESTAMP, Stored.INT96);
+            case INT96 -> as(Kind.TIMESTAMPTZ, Stored.INT96);
             case FLOAT -> as(Kind.FLOAT, Stored.FLOAT);
             case DOUBLE -> as(Kind.DOUBLE, Stored.INT64);
             case BYTE_ARRAY -> as(Kind.BLOB, Stored.BYTES);
@@ -195,8 +253,14 @@ final class SchemaParser {
     }
 
     private @Nullable Flat decimal() {
-        if (precision < 1 || precision > 38 || scale < 0 || scale > precision) {
+        if (precision < 1 || scale < 0 || scale > precision) {
             return null;
+        }
+        if (precision > MAX_DIGITS) {
+            int kept = Math.min(scale, Math.max(KEPT_SCALE, MAX_DIGITS - (precision - scale)));
+            return physical == FIXED_LEN_BYTE_ARRAY && width >= 1 && precision <= MAX_WIDE_DIGITS
+                    ? as(Type.decimal(MAX_DIGITS, kept), Stored.RESCALED)
+                    : null;
         }
         Type type = Type.decimal(precision, scale);
         return switch (physical) {
@@ -218,8 +282,8 @@ final class SchemaParser {
             case INT32, UINT32, FLOAT -> Integer.BYTES;
             case INT64, MILLISECONDS, NANOSECONDS -> Long.BYTES;
             case INT96 -> Long.BYTES + Integer.BYTES;
-            case BIG_ENDIAN -> width;
+            case BIG_ENDIAN, RESCALED -> width;
         };
-        return new Flat(type, stored, bytes, repetition == OPTIONAL);
+        return new Flat(type, stored, bytes, repetition == OPTIONAL, scale);
     }
 }

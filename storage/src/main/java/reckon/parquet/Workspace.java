@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import reckon.plan.ReckonException;
 
 /**
  * The buffers that one thread's column readers share. A reader gives its page back as soon as it has passed the last
@@ -12,6 +13,7 @@ import java.util.concurrent.LinkedBlockingDeque;
 public final class Workspace {
     private static final int MAX_IDLE_PAGES = 64;
     private static final int MAX_KEPT_BYTES = 16 << 20;
+    private static final long MAX_BUFFER_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 3, 1 << 30);
     /** A task reads only a few row groups, so new buffers for each would be a noticeable part of its work. */
     private static final BlockingDeque<Workspace> KEPT = new LinkedBlockingDeque<>(64);
 
@@ -34,10 +36,21 @@ public final class Workspace {
         }
     }
 
+    /** A few bytes of a file can stand for gigabytes, and a full heap would fail the worker's other tasks too. */
+    static int affordable(long bytes) {
+        if (bytes > MAX_BUFFER_BYTES) {
+            throw new ReckonException(
+                    ReckonException.Kind.MEMORY,
+                    "a page unpacks to " + (bytes >> 20) + " MiB, and this worker has room for "
+                            + (MAX_BUFFER_BYTES >> 20) + ". Write smaller pages, or give the workers more memory.");
+        }
+        return (int) bytes;
+    }
+
     /** For a page as the file has it. Valid until the next call. */
     byte[] stored(int bytes) {
         if (stored.length < bytes) {
-            stored = new byte[bytes + Math.min(bytes / 8, 1 << 15)];
+            stored = new byte[affordable(bytes) + Math.min(bytes / 8, 1 << 15)];
         }
         return stored;
     }
@@ -52,7 +65,7 @@ public final class Workspace {
                 return page;
             }
         }
-        return new byte[needed + Math.min(needed / 8, 1 << 15)];
+        return new byte[affordable(needed) + Math.min(needed / 8, 1 << 15)];
     }
 
     void giveBack(byte[] page) {

@@ -79,27 +79,59 @@ class CatalogTest extends InputFixture {
         "007, 8",
         "2027-01-04, NULL",
         "2027-01-04, 5",
-        "2027-01-04 10%3A00%3A00, __HIVE_DEFAULT_PARTITION__",
         "K%C3%B6ln, a+b",
         "-5, 1.5",
         "2027_01, 2027_02",
-        "1-2-3, 4-5-6",
-        "inf, -INFINITY",
-        "2027-01-04 (BC), 27-01-04",
         "-5, 0"
     })
     void partitionedFoldersAreColumnsAsInDuckDb(String first, String second) throws Exception {
-        input.copy("SELECT 1 AS id, 'stored' AS own", "t/z=1/key=" + first + "/own=4/a.parquet");
-        input.copy("SELECT 2 AS id, 'stored' AS own", "t/z=2/key=" + second + "/own=5/a.parquet");
+        input.copy("SELECT 1 AS id, 'stored' AS own", "t/z=1/key=" + first + "/a.parquet");
+        input.copy("SELECT 2 AS id, 'stored' AS own", "t/z=2/key=" + second + "/a.parquet");
         input.assertReadsAsStock("t/**/*.parquet");
         input.assertReadsAsStock("t/**/*.parquet", "hive_partitioning", "false");
         input.assertReadsAsStock("t/**/*.parquet", "hive_types", "{z: 'DOUBLE'}", "hive_types_autocast", "false");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "27-01-04, VARCHAR, 27-01-04",
+        "inf, VARCHAR, inf",
+        "1-2-3, VARCHAR, 1-2-3",
+        "0x10, VARCHAR, 0x10",
+        "Null, VARCHAR, Null",
+        "123456789012345678901, VARCHAR, 123456789012345678901",
+        "1970-01-01 00%3A00%3A01, TIMESTAMP, 1000000",
+        "1970-01-01 01:00:01+01, TIMESTAMPTZ, 1000000"
+    })
+    void aFolderKeyGetsOnlyATypeThatHoldsAllOfIt(String spelled, String type, String value) throws Exception {
+        input.copy("SELECT 1 AS id", "key=" + spelled + "/a.parquet");
+        Source source = input.pin("*/a.parquet");
+        assertThat(Input.schema(source)).endsWith("key " + type);
+        assertThat(input.scan(source, "key")).containsExactly(value);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "key=1.5, INTEGER",
+        "key=04-01-27, DATE",
+        "key=2027-01-04 10:00:00, DATE",
+        "key=x, UUID",
+        "key=K%F6ln, VARCHAR",
+        "key=1/key=2, VARCHAR"
+    })
+    void aFolderKeyThatDoesNotFitIsNamed(String folder, String type) throws Exception {
+        input.copy("SELECT 1 AS id", folder + "/a.parquet");
+        Source source = input.pin("**/a.parquet", "hive_types", "{key: '" + type + "'}");
+        assertFails(DATA, () -> input.scan(source), folder + "/a.parquet", " key ");
+    }
+
     @Test
-    void aFolderReplacesAStoredColumnsValuesButNotItsName() throws Exception {
-        input.copy("SELECT 1 AS id, 2 AS day", "DAY=3/a.parquet");
-        input.assertReadsAsStock("*/a.parquet");
+    void aFolderKeyServesOnlyTheFilesThatDoNotStoreItsColumn() throws Exception {
+        input.copy("SELECT 1 AS id, TIMESTAMP '1970-01-01 00:00:01' AS day", "DAY=1970-01-01/a.parquet");
+        input.copy("SELECT 2 AS id", "DAY=1970-01-02/a.parquet");
+        Source source = input.pin("*/a.parquet");
+        assertThat(Input.schema(source)).containsExactly("id INTEGER", "day TIMESTAMP");
+        assertThat(input.scan(source)).containsExactly("1, 1000000", "2, 86400000000");
     }
 
     @Test

@@ -140,15 +140,21 @@ final class Input implements AutoCloseable {
 
     Source assertReadsAsStock(String glob, String... options) {
         Source source = pin(glob, options);
-        String query = "FROM " + stockReader(source.spec());
-        assertThat(schema(source))
-                .isEqualTo(stock.rows("DESCRIBE " + query).stream()
-                        .map(row -> row.get(0) + " " + stock.type(row.get(1)))
-                        .toList());
-        List<String> expected = expected(source, query);
+        assertThat(schema(source)).isEqualTo(stockSchema(source));
+        assertHasStocksRows(source);
+        return source;
+    }
+
+    List<String> stockSchema(Source source) {
+        return stock.rows("DESCRIBE FROM " + stockReader(source.spec())).stream()
+                .map(row -> row.get(0) + " " + stock.type(row.get(1)))
+                .toList();
+    }
+
+    void assertHasStocksRows(Source source) {
+        List<String> expected = expected(source, "FROM " + stockReader(source.spec()));
         assertSameRows(scan(source), expected);
         assertSameRows(scan(source, wholeFiles(source), columns(source), List.of()), expected);
-        return source;
     }
 
     static void assertSameRows(List<String> actual, List<String> expected) {

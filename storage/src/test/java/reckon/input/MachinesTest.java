@@ -195,7 +195,13 @@ class MachinesTest extends InputFixture {
         @Override
         public CompletableFuture<Optional<Sample>> sample(SampleRequest request) {
             return answer(() -> carried(input.site.sample(carried(new SampleRequest(
-                    root(), false, request.pin(), request.fields(), request.piece(), request.rows())))));
+                    root(),
+                    false,
+                    request.pin(),
+                    request.fields(),
+                    request.piece(),
+                    request.rows(),
+                    request.bytes())))));
         }
 
         @Override

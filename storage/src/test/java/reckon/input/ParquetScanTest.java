@@ -53,11 +53,25 @@ class ParquetScanTest extends InputFixture {
     @ValueSource(strings = {"pyarrow-v1", "pyarrow-v2", "pyarrow-delta", "spark", "spark-v2"})
     void readsOtherWritersSmallPagesAtAnySelection(String name) throws Exception {
         fixture(name);
-        Source source = input.assertReadsAsStock("a.parquet");
+        Source source = input.pin("a.parquet");
+        assertThat(Input.schema(source))
+                .isEqualTo(input.stockSchema(source).stream()
+                        .map(column -> column.replace("int96 TIMESTAMP", "int96 TIMESTAMPTZ"))
+                        .toList());
+        input.assertHasStocksRows(source);
         assertThat(input.queries.asked).as("only the expected rows").hasSize(1);
         for (int every : new int[] {2, 37, 701}) {
             assertFiltered(source, every);
         }
+    }
+
+    @Test
+    void filtersOurColumnsAndDuckDbsSideBySide() throws Exception {
+        input.copy(
+                "SELECT i AS id, [i] AS list, 't' || i AS t FROM range(30000) t(i)",
+                "a.parquet",
+                "ROW_GROUP_SIZE 7000");
+        assertFiltered(input.pin("a.parquet"), 7);
     }
 
     @Test

@@ -61,6 +61,16 @@ pq.write_table(
     },
 )
 
+pq.write_table(
+    table.select(["id", "price", "word", "text"]).append_column(
+        "list", column(pa.list_(pa.int32()), lambda i: [i, None, -i][: i % 4], 6)
+    ),
+    "pyarrow-checksums.parquet",
+    compression="none",
+    write_page_checksum=True,
+    **small,
+)
+
 spark = (
     SparkSession.builder.master("local[1]")
     .config("spark.ui.enabled", "false")

@@ -1,0 +1,147 @@
+package reckon.input.types;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import reckon.parquet.Leaf;
+import reckon.parquet.LegacyCalendar;
+import reckon.parquet.ParquetColumn;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import reckon.sql.Sql;
+
+/** SQL that turns what DuckDB reads from a Parquet column into a type that it fits, exactly or not at all. */
+public final class Conversion {
+    /** From here on a DOUBLE stands for several whole numbers. */
+    private static final long FIRST_INEXACT_DOUBLE = 1L << 53;
+
+    private final String name;
+    private final Iterator<Leaf> leaves;
+    private final LegacyCalendar calendar;
+    private int lambdas;
+    private boolean onlyCasts = true;
+
+    private Conversion(ParquetColumn column, LegacyCalendar calendar) {
+        name = column.name();
+        leaves = column.leaves().iterator();
+        this.calendar = calendar;
+    }
+
+    /** @param from its {@link StoredTypes stored type} */
+    public static String of(String value, ParquetColumn column, LegacyCalendar calendar, Type from, Type to) {
+        Conversion conversion = new Conversion(column, calendar);
+        String sql = conversion.convert(value, from, to);
+        return cast(conversion.onlyCasts && from.equals(to) ? value : sql, to);
+    }
+
+    /** For a column without a stored type, which can be read only as long as it is NULL. */
+    public static String ofUntyped(String value, ParquetColumn column, Type to) {
+        String type = column.leaves().contains(Leaf.WIDE_DECIMAL)
+                ? "decimals of more than 38 digits in a form"
+                : "a type, such as VARIANT,";
+        String refusal = "the column " + column.name() + " has " + type
+                + " that Reckon cannot read. Leave it out of the pipeline, as with SELECT * EXCLUDE.";
+        return cast("CASE WHEN " + value + " IS NOT NULL THEN error(" + Sql.literal(refusal) + ") END", to);
+    }
+
+    private String convert(String value, Type from, Type to) {
+        if (from.children().isEmpty()) {
+            return cast(narrowed(meant(value, leaves.next(), from), from, to), to);
+        }
+        if (to.children().isEmpty()) {
+            return cast(convert(value, from, from), to);
+        }
+        if (from.kind() == Kind.STRUCT) {
+            return struct(value, from, to);
+        }
+        String item = "item" + lambdas++;
+        if (from.kind() == Kind.MAP) {
+            String key = convert(
+                    item + "['key']", from.children().getFirst(), to.children().getFirst());
+            String mapped = convert(
+                    item + "['value']", from.children().getLast(), to.children().getLast());
+            return "map_from_entries(list_transform(map_entries(%s), lambda %s: {'key': %s, 'value': %s}))"
+                    .formatted(value, item, key, mapped);
+        }
+        return "list_transform(%s, lambda %s: %s)"
+                .formatted(
+                        value,
+                        item,
+                        convert(item, from.children().getFirst(), to.children().getFirst()));
+    }
+
+    private String struct(String value, Type from, Type to) {
+        List<String> names = NestedTypes.fieldNames(to);
+        List<String> keys = NestedTypes.fieldKeys(to);
+        List<String> fields = new ArrayList<>();
+        to.children().forEach(type -> fields.add(cast("NULL", type)));
+        List<String> stored = NestedTypes.fieldKeys(from);
+        for (int field = 0; field < stored.size(); field++) {
+            int place = keys.indexOf(stored.get(field));
+            String member = "struct_extract_at(" + value + ", " + (field + 1) + ")";
+            fields.set(
+                    place,
+                    convert(member, from.children().get(field), to.children().get(place)));
+        }
+        Iterator<String> named = names.iterator();
+        return "CASE WHEN " + value + " IS NOT NULL THEN struct_pack("
+                + Sql.commas(fields, field -> Sql.identifier(named.next()) + " := " + field) + ") END";
+    }
+
+    /** What the writer meant, in the stored type. */
+    private String meant(String value, Leaf leaf, Type type) {
+        OptionalLong agreed = calendar.agreesFrom(leaf);
+        String sure = value;
+        if (agreed.isPresent()) {
+            String count = leaf == Leaf.DATE ? value + " - DATE '1970-01-01'" : "epoch_us(" + value + ")";
+            sure = unless(
+                    count + " < " + agreed.getAsLong(),
+                    value,
+                    "is in Spark's legacy calendar. Write the file again with Spark's rebase modes set to CORRECTED");
+        }
+        return switch (leaf) {
+            case ORDINARY, DATE, INSTANT -> sure;
+            case INT96 -> {
+                onlyCasts = false;
+                yield "make_timestamptz(epoch_us(" + sure + "))";
+            }
+            case NANOSECOND_INSTANT, NANOSECOND_TIME -> cast(inMicroseconds(sure, type), type);
+            case WIDE_DECIMAL ->
+                unless(value + " IS NOT NULL", value, "has more than 38 digits. Export it as a narrower decimal");
+        };
+    }
+
+    /** The few pairs that fit only value by value. */
+    private String narrowed(String value, Type from, Type to) {
+        if (from.kind() == Kind.TIMESTAMP_NS && to.kind() == Kind.TIMESTAMP) {
+            return inMicroseconds(value, to);
+        }
+        if (from.kind() == Kind.DOUBLE && !to.isFloatingPoint() && to.kind() != Kind.VARCHAR) {
+            String inexact = "%1$s <> trunc(%1$s) OR abs(%1$s) >= %2$d".formatted(value, FIRST_INEXACT_DOUBLE);
+            return cast(unless(inexact, value, "is a DOUBLE that is no exact " + to), Type.BIGINT);
+        }
+        return from.kind() == Kind.BLOB && to.kind() == Kind.VARCHAR ? "decode(" + cast(value, from) + ")" : value;
+    }
+
+    private String inMicroseconds(String value, Type type) {
+        return unless(
+                "epoch_ns(" + value + ") % 1000 <> 0",
+                value,
+                "has nanoseconds, which " + type + " cannot hold. Export it in microseconds");
+    }
+
+    private String unless(String condition, String value, String cause) {
+        onlyCasts = false;
+        return "CASE WHEN %s THEN error(concat(%s, %s, %s)) ELSE %3$s END"
+                .formatted(
+                        condition,
+                        Sql.literal("in column " + name + ", the value "),
+                        value,
+                        Sql.literal(" " + cause + "."));
+    }
+
+    private static String cast(String value, Type type) {
+        return "CAST(" + value + " AS " + type.sql() + ")";
+    }
+}

@@ -1,0 +1,43 @@
+package reckon.input.types;
+
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reckon.parquet.Leaf;
+import reckon.parquet.ParquetColumn;
+import reckon.plan.ReckonException;
+import reckon.plan.Type;
+
+/** The type in which plans hold a Parquet column that DuckDB reads. */
+public final class StoredTypes {
+    /** A quoted name, or a type that plans lack. A name without quotes has a space after it. */
+    private static final Pattern FOREIGN = Pattern.compile(
+            "\"[^\"]*+\"|\\b(?:(?<time>TIMESTAMPTZ|TIME)_NS|(?<shape>GEOMETRY)(?:\\((?:'[^']*+')++\\))?)(?![ \\w])");
+
+    private StoredTypes() {}
+
+    /**
+     * @param described the type as DuckDB prints it
+     * @return empty if there is none that holds its values
+     */
+    public static Optional<Type> of(ParquetColumn column, String described, Function<String, Type> parser) {
+        Type type;
+        try {
+            type = parser.apply(FOREIGN.matcher(described)
+                    .replaceAll(found -> found.group("time") != null
+                            ? found.group("time")
+                            : found.group("shape") != null ? "BLOB" : Matcher.quoteReplacement(found.group())));
+        } catch (ReckonException unsupported) {
+            return Optional.empty();
+        }
+        if (column.leaves().contains(Leaf.WIDE_DECIMAL)
+                || NestedTypes.leaves(type) != column.leaves().size()) {
+            return Optional.empty();
+        }
+        Iterator<Leaf> leaves = column.leaves().iterator();
+        return Optional.of(NestedTypes.withLeaves(
+                type, leaf -> leaves.next() == Leaf.INT96 ? Type.of(Type.Kind.TIMESTAMPTZ) : leaf));
+    }
+}

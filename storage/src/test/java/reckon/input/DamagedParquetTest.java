@@ -1,0 +1,71 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.ReckonException;
+
+/**
+ * A damaged file whose pages have checksums gives its exact rows or is named. No checksum covers a footer, so that is
+ * only cut off or moved. {@code -Ddamage.trials=N} tries more.
+ */
+class DamagedParquetTest extends InputFixture {
+    private static final int TRIALS = Integer.getInteger("damage.trials", 150);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spark", "spark-v2", "pyarrow-checksums"})
+    void isExactOrRefused(String name) throws Exception {
+        byte[] whole;
+        try (InputStream stream = getClass().getResourceAsStream(name + ".parquet")) {
+            whole = stream.readAllBytes();
+        }
+        input.write("a.parquet", whole);
+        List<String> rows = input.scan(input.pin("a.parquet"));
+        int refused = 0;
+        for (int seed = 0; seed < TRIALS; seed++) {
+            input.write("a.parquet", damaged(whole, new Random(seed * 7919L)));
+            try {
+                assertThat(input.scan(input.pin("a.parquet")).equals(rows))
+                        .as("seed %d is exact", seed)
+                        .isTrue();
+            } catch (ReckonException e) {
+                assertThat(e.kind()).as("seed %d: %s", seed, e).isEqualTo(ReckonException.Kind.DATA);
+                assertThat(e).hasMessageStartingWith("a.parquet");
+                refused++;
+            }
+        }
+        assertThat(refused).isGreaterThan(TRIALS / 2);
+    }
+
+    private static byte[] damaged(byte[] whole, Random random) {
+        int footer = ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN).getInt(whole.length - 8) + 8;
+        int pages = whole.length - footer;
+        int at = random.nextInt(pages);
+        int length = Math.min(pages - at, 1 + random.nextInt(600));
+        byte[] bytes = whole.clone();
+        switch (random.nextInt(8)) {
+            case 0 -> bytes = Arrays.copyOf(whole, random.nextInt(whole.length));
+            case 1 -> bytes = Arrays.copyOf(whole, whole.length + length);
+            case 2 -> Arrays.fill(bytes, at, at + length, (byte) 0);
+            case 3 -> bytes = spliced(whole, at, at + length);
+            case 4 -> bytes = spliced(whole, at + length, at);
+            default -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+        }
+        return bytes;
+    }
+
+    /** Loses or repeats a stretch, as a copy that is resumed at the wrong place does. */
+    private static byte[] spliced(byte[] whole, int stop, int resume) {
+        return ByteBuffer.allocate(stop + whole.length - resume)
+                .put(whole, 0, stop)
+                .put(whole, resume, whole.length - resume)
+                .array();
+    }
+}
