@@ -23,7 +23,7 @@ Steps:
   stop                  ends this host's nodes
 
 Settings, the same on every host:
-  RECKON_CREDENTIALS    a copy of the folder that `reckon credentials` made (required)
+  RECKON_CREDENTIALS    a copy of the folder that `reckon credentials` made, which serves all roles (required)
   NIGHT_DIR             for scratch and logs (/var/tmp/reckon-night)
   NIGHT_STATE_DIR       for the ledger and the store ($NIGHT_DIR/state)
   NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)

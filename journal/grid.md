@@ -123,7 +123,7 @@ silence, which grows under load, plus 1 ms for each worker.
 - Each block is still an object at its producer, its relay and its reader, even an empty one.
 - A stream edge's blocks are kept by their producer when they go by relay, so there `stream` saves nothing over `keep`.
 - A relay's store spills rather than refusing, and only its disk limit and 30 s of a reader's silence bound it.
-- Direct pulls after a silent relay have no bound. Among 400 simulated workers with 41 peers each, a destroyed machine made one pull directly from at most
-  86, and the mean was 3 or less, also with eight workers to a core and stalls. Only broken links raised the mean, to 14. A bound would slow
-  just that case, so none was built.
+- Direct pulls after a silent relay are bounded only at 128 at once for each input of a task. Among 400 simulated workers with 41 peers each, a destroyed machine made one pull directly from at most
+  86, and the mean was 3 or less, also with eight workers to a core and stalls. Only broken links raised the mean, to 14. A lower bound would slow
+  just that case.
 - The code that sends and receives is compiled during the first run; only the handshakes come before it.
