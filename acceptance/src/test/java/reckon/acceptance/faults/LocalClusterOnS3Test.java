@@ -1,0 +1,50 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.cluster.Reckon;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LocalClusterOnS3Test {
+    @Test
+    void publishesToTheBucketWhereCompareReadsIt(@TempDir Path folder) throws IOException {
+        assumeTrue(Bucket.program().isPresent(), "minio is not installed");
+        Path sql = Files.writeString(folder.resolve("t.sql"), "CREATE TABLE t AS FROM range(3)");
+        Path other = Files.writeString(folder.resolve("other.sql"), "CREATE TABLE t AS FROM range(4)");
+        Path dir = folder.resolve("cluster");
+        try (Network network = Network.open()) {
+            Bucket bucket = new Bucket(folder, network, folder.resolve("copies"));
+            Map<String, String> store = bucket.environment;
+            bucket.server.start();
+            try {
+                Reckon.call(store, "cluster", "start", "--dir", dir, "--workers=1", "--warehouse", Bucket.WAREHOUSE)
+                        .expect(0);
+                String output = Reckon.call("run", sql, "--input", folder, "--key", "a b", "--cluster", dir, "--json")
+                        .expect(0)
+                        .json()
+                        .path("output")
+                        .asString();
+                assertThat(output).startsWith(Bucket.WAREHOUSE + "/");
+
+                Reckon.call("reference", sql, "--input", folder, "--out", folder.resolve("same"))
+                        .expect(0);
+                Reckon.call("reference", other, "--input", folder, "--out", folder.resolve("other"))
+                        .expect(0);
+                Reckon.call(store, "compare", folder.resolve("same"), output).expect(0);
+                Reckon.call(store, "compare", folder.resolve("other"), output).expect(1);
+            } finally {
+                Reckon.call("cluster", "stop", "--dir", dir);
+                bucket.server.destroy();
+            }
+        }
+    }
+}
