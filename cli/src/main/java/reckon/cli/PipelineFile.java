@@ -33,6 +33,10 @@ final class PipelineFile {
     String timeZone = "UTC";
 
     String sql() {
+        return textOf(file);
+    }
+
+    static String textOf(Path file) {
         try {
             return Files.readString(file);
         } catch (CharacterCodingException e) {

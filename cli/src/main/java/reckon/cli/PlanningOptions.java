@@ -1,6 +1,7 @@
 package reckon.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +25,16 @@ final class PlanningOptions {
     @Option(
             names = "--input-on-workers",
             description =
-                    "The input folder is on each worker's own disk. Equal paths are copies. Needs --expect-files.")
+                    "The input folder is on each worker's own disk. Equal paths are copies. Needs --expect or --expect-files.")
     boolean inputOnWorkers;
+
+    @Option(
+            names = "--expect",
+            paramLabel = "LIST",
+            description =
+                    "Refuse the run unless these files are there, and no others of their sources. A path a line, and optionally a tab and its size.")
+    @Nullable
+    Path expect;
 
     @Option(names = "--expect-files", paramLabel = "N", description = "Refuse the run unless it reads exactly N files.")
     @Nullable
@@ -69,7 +78,7 @@ final class PlanningOptions {
         try (LocalSite site = new LocalSite()) {
             Catalog catalog =
                     Catalog.shared(site, request.input(), LocalCluster.ofUser().warehouse());
-            return Planning.with(request, Instant.now(), catalog, cluster, work);
+            return Planning.with(request, Instant.now(), catalog, site, cluster, work);
         }
     }
 
@@ -90,6 +99,7 @@ final class PlanningOptions {
                 failureRate,
                 allowGaps,
                 again,
-                replaces);
+                replaces,
+                expect == null ? List.of() : ExpectedList.read(expect));
     }
 }

@@ -40,9 +40,7 @@ final class RunCommand implements Callable<Integer> {
     @Nullable
     String deadline;
 
-    @Option(
-            names = "--again",
-            description = "Draw new numbers for SQL, variables and input that another key has billed.")
+    @Option(names = "--again", description = "Draw new numbers for a night that another key has billed.")
     boolean again;
 
     @Mixin
@@ -65,7 +63,8 @@ final class RunCommand implements Callable<Integer> {
             if (printer.json) {
                 Printer.printJson(run);
             }
-            return Main.FAILED;
+            // A night that is billed already may show as such only at its commit.
+            return run.path("refused").asBoolean(false) ? Main.USAGE : Main.FAILED;
         }
         printer.print(run, () -> describe(run));
         return Main.DONE;

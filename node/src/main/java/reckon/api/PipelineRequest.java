@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.ExpectedFile;
 import reckon.plan.ReckonException;
 
 /**
@@ -15,6 +16,7 @@ import reckon.plan.ReckonException;
  * @param deadline an instant in ISO 8601
  * @param failureRate failures in a worker-hour
  * @param replaces the key of the published run that this one corrects
+ * @param expect the files that must be there, and no others of their sources
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -32,7 +34,8 @@ public record PipelineRequest(
         @Nullable Double failureRate,
         boolean allowGaps,
         boolean again,
-        @Nullable String replaces) {
+        @Nullable String replaces,
+        List<ExpectedFile> expect) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -42,6 +45,7 @@ public record PipelineRequest(
         timeZone = Objects.requireNonNullElse(timeZone, "UTC");
         plan = Objects.requireNonNullElse(plan, "auto");
         without = Objects.requireNonNullElse(without, List.of());
+        expect = Objects.requireNonNullElse(expect, List.of());
         edges = Objects.requireNonNullElse(edges, "auto");
     }
 }

@@ -32,6 +32,7 @@ public record RunStatus(
         @Nullable String replaces,
         @Nullable String replacedBy,
         boolean retired,
+        boolean refused,
         @JsonUnwrapped Figures figures) {
     @JsonIgnore
     public boolean isLate() {

@@ -8,6 +8,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
+import reckon.input.Delivery;
+import reckon.input.InputFiles;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.PublishedRuns;
@@ -16,7 +18,7 @@ import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.planner.Planned;
+import reckon.plan.night.Night;
 
 /** Turns a request into a run in the ledger, or into a refusal there, for one term. Its methods block. */
 final class Admission {
@@ -26,6 +28,8 @@ final class Admission {
     private final Publisher publisher;
     private final SchedulerHost scheduler;
     private final Queue<Ticket> tickets = new ConcurrentLinkedQueue<>();
+
+    private record Prepared(Command.Admit admit, Repeats repeats) {}
 
     Admission(Services services, Publisher publisher, SchedulerHost scheduler) {
         this.services = services;
@@ -72,10 +76,17 @@ final class Admission {
                     .isPresent()) {
                 throw Majority.asMistake(Reply.Refused.retired(key));
             }
-            Command.Admit admit = plan(ticket.submission, ticket.laps);
-            return ticket.unlessCancelled(() -> record(admit, ticket.laps))
+            Prepared prepared = prepare(ticket.submission, ticket.laps);
+            Command.Admit admit = prepared.admit();
+            Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket.laps))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
                     .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, LedgerState.CANCELLED));
+            tickets.remove(ticket);
+            return admitted.attached()
+                    ? ticket.laps.time(
+                            "comparing",
+                            () -> prepared.repeats().attach(admitted.run(), admit.digest(), publisher::isClosed))
+                    : admitted.run();
         } finally {
             tickets.remove(ticket);
             LOG.info("Admission of {} took {}", key, ticket.laps);
@@ -88,19 +99,32 @@ final class Admission {
                 .filter(run -> run.state().isCommitted());
     }
 
-    private Run record(Command.Admit admit, Laps laps) {
+    private Reply.Admitted record(Command.Admit admit, Laps laps) {
         if (publisher.isClosed()) {
             throw services.majority().notLeader();
         }
-        return ((Reply.Admitted) laps.time("ledger", () -> services.majority().require(admit))).run();
+        return (Reply.Admitted) laps.time("ledger", () -> services.majority().require(admit));
     }
 
     /** Plans for what is visible now. The ledger starts the run only if that is still so at its turn. */
     Command.Admit plan(Submission submission, Laps laps) {
+        return prepare(submission, laps).admit();
+    }
+
+    private Prepared prepare(Submission submission, Laps laps) {
+        PipelineRequest request = submission.request();
         PublishedRuns published = visibleRuns();
-        Planned planned =
-                services.planning().with(submission.request(), submission.time(), scheduler, laps, Planning::plan);
-        return laps.time("encoding", () -> submission.command(planned, published));
+        Billing billing = services.planning()
+                .with(request, submission.time(), scheduler, laps, planning -> new Billing(request, planning));
+        InputFiles input = services.planning().inputOf(request, scheduler);
+        laps.time(
+                "writers",
+                () -> new Delivery(input, request.expect())
+                        .requireFinished(billing.stages().sources()));
+        Repeats repeats =
+                new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
+        Night night = laps.time("twins", () -> repeats.nightOf(submission));
+        return new Prepared(laps.time("encoding", () -> submission.command(billing, night, published)), repeats);
     }
 
     private PublishedRuns visibleRuns() {

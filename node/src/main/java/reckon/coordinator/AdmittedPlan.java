@@ -5,7 +5,6 @@ import reckon.api.PipelineRequest;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.StoredFormat;
-import reckon.planner.Planned;
 import reckon.planner.explain.Explanation;
 import tools.jackson.core.JacksonException;
 
@@ -17,10 +16,6 @@ import tools.jackson.core.JacksonException;
 record AdmittedPlan(PipelineRequest request, StagePlan stages, Explanation explanation, List<String> covers) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
     private static final StoredFormat FORMAT = new StoredFormat(2);
-
-    static AdmittedPlan of(PipelineRequest request, Planned planned, List<String> covers) {
-        return new AdmittedPlan(request, planned.plan(), Explanation.of(planned), covers);
-    }
 
     byte[] encode() {
         return FORMAT.pack(this);

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
+import reckon.input.InputFiles;
 import reckon.input.InputRoots;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
@@ -42,19 +43,19 @@ final class ClusterPlanning {
     }
 
     <T> T with(PipelineRequest request, Instant now, SchedulerHost scheduler, Laps laps, Function<Planning, T> work) {
-        if (request.inputOnWorkers() && request.expectFiles() == null) {
+        if (request.inputOnWorkers()
+                && request.expectFiles() == null
+                && request.expect().isEmpty()) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
-                    "input on the workers' disks needs --expect-files, so that a dead machine's files are never left out");
+                    "input on the workers' disks needs --expect or --expect-files, so that a dead machine's files are never left out");
         }
         if (!request.input().startsWith("/") && !S3Address.matches(request.input())) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
         }
         List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
-        SortedMap<String, RemoteSite> machines = new TreeMap<>();
-        workers.forEach(
-                worker -> machines.putIfAbsent(worker.machine(), sites.at(worker.address(), scheduler::isAlive)));
+        SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
         PlanOptions.Cluster cluster = new PlanOptions.Cluster(
                 machines.size(),
                 workers.size(),
@@ -67,12 +68,32 @@ final class ClusterPlanning {
         try {
             Catalog catalog = request.inputOnWorkers()
                     ? Catalog.onMachines(
-                            machines, Objects.requireNonNull(request.expectFiles()), shared, request.input(), warehouse)
+                            machines,
+                            Objects.requireNonNullElse(
+                                    request.expectFiles(), request.expect().size()),
+                            shared,
+                            request.input(),
+                            warehouse)
                     : Catalog.shared(shared, request.input(), warehouse);
-            return Planning.with(request, now, catalog, cluster, laps, work);
+            return Planning.with(request, now, catalog, inputOf(request, scheduler), cluster, laps, work);
         } finally {
             turns.release();
         }
+    }
+
+    /** Input on the workers' disks is that of the machines which are up now. */
+    InputFiles inputOf(PipelineRequest request, SchedulerHost scheduler) {
+        return new InputFiles(
+                request.input(),
+                shared,
+                request.inputOnWorkers() ? machinesOf(awaitWorkers(scheduler), scheduler) : new TreeMap<>());
+    }
+
+    private SortedMap<String, RemoteSite> machinesOf(List<WorkerInfo> workers, SchedulerHost scheduler) {
+        SortedMap<String, RemoteSite> machines = new TreeMap<>();
+        workers.forEach(
+                worker -> machines.putIfAbsent(worker.machine(), sites.at(worker.address(), scheduler::isAlive)));
+        return machines;
     }
 
     private void takeTurn() {

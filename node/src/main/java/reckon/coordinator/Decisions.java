@@ -6,9 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
@@ -17,6 +21,7 @@ import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
+import reckon.plan.night.Night;
 import reckon.raft.Outcome;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
@@ -27,13 +32,16 @@ import reckon.warehouse.Staging;
 final class Decisions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
     private static final Duration RETRY = Duration.ofMillis(100);
+    private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(90);
 
     private final Majority majority;
     private final long term;
     private final Path scratch;
+    private final Function<PipelineRequest, InputVersions> versions;
     private volatile boolean closed;
 
-    Decisions(Majority majority, long term, Path scratch) {
+    Decisions(Majority majority, long term, Path scratch, Function<PipelineRequest, InputVersions> versions) {
+        this.versions = versions;
         this.majority = majority;
         this.term = term;
         this.scratch = scratch;
@@ -107,7 +115,23 @@ final class Decisions implements AutoCloseable {
                 active.execution().series(),
                 drawn,
                 files,
-                summary);
+                summary,
+                keepInput(active, reports));
+    }
+
+    /** All the work is done, so it is worth waiting for a store or a machine that is away. */
+    private @Nullable Night keepInput(ActiveRun active, List<TaskReport> reports) {
+        long giveUp = System.nanoTime() + LONGEST_OUTAGE.toNanos();
+        while (true) {
+            try {
+                return versions.apply(active.plan().request()).keep(active, reports);
+            } catch (ReckonException e) {
+                if (e.kind() != ReckonException.Kind.TRANSIENT || closed || System.nanoTime() - giveUp > 0) {
+                    throw e;
+                }
+                LockSupport.parkNanos(RETRY.toNanos());
+            }
+        }
     }
 
     /** Every step can be repeated, and the ledger refuses it in any later term. */

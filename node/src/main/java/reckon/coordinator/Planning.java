@@ -2,14 +2,18 @@ package reckon.coordinator;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
+import reckon.input.Delivery;
+import reckon.input.InputFiles;
+import reckon.input.InputSite;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
 import reckon.planner.Planner;
@@ -28,36 +32,34 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PipelineRequest request,
             Instant now,
             Catalog catalog,
+            InputSite site,
             PlanOptions.Cluster cluster,
             Function<Planning, T> work) {
-        return with(request, now, catalog, cluster, new Laps(), work);
+        return with(
+                request,
+                now,
+                catalog,
+                new InputFiles(request.input(), site, new TreeMap<>()),
+                cluster,
+                new Laps(),
+                work);
     }
 
     static <T> T with(
             PipelineRequest request,
             Instant now,
             Catalog catalog,
+            InputFiles input,
             PlanOptions.Cluster cluster,
             Laps laps,
             Function<Planning, T> work) {
         try (catalog) {
             PlanOptions options = RequestedOptions.of(request, cluster);
-            Pipeline pipeline = laps.time(
-                    "binding",
-                    () -> Binder.bind(
-                            request.file(),
-                            request.sql(),
-                            new BindSettings(request.variables(), now, request.timeZone()),
-                            specs -> laps.time("surveys", () -> catalog.foresee(specs)),
-                            spec -> laps.time("pinning", () -> catalog.pin(spec))));
+            Delivery delivery = new Delivery(input, request.expect());
+            Pipeline pipeline = laps.time("binding", () -> bind(request, now, catalog, delivery, laps));
             laps.note(catalog.account());
-            int files = inputFiles(pipeline.sources());
-            if (request.expectFiles() != null && request.expectFiles() != files) {
-                throw new ReckonException(
-                        ReckonException.Kind.DATA,
-                        "expected " + request.expectFiles() + " input files, but found " + files + " under "
-                                + request.input());
-            }
+            delivery.requireAsListed(pipeline.sources());
+            requireCounted(request, delivery, pipeline.sources());
             try (SampledStatistics statistics =
                     laps.time("samples", () -> SampledStatistics.open(ReadFields.of(pipeline), catalog::sample))) {
                 return laps.time("planning", () -> work.apply(new Planning(pipeline, statistics, options)));
@@ -65,14 +67,46 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         }
     }
 
-    /** The files of the run's input, each counted once. */
-    static int inputFiles(List<Source> sources) {
-        return (int) inputOf(sources).map(Source.PinnedFile::path).distinct().count();
+    private static Pipeline bind(PipelineRequest request, Instant now, Catalog catalog, Delivery delivery, Laps laps) {
+        try {
+            return Binder.bind(
+                    request.file(),
+                    request.sql(),
+                    new BindSettings(request.variables(), now, request.timeZone()),
+                    specs -> laps.time("surveys", () -> {
+                        delivery.foresee(specs);
+                        catalog.foresee(specs);
+                    }),
+                    spec -> laps.time("pinning", () -> catalog.pin(spec)));
+        } catch (ReckonException e) {
+            delivery.requireListedFiles();
+            throw e;
+        }
     }
 
-    /** Tables of earlier runs are no part of the input. */
-    static Stream<Source.PinnedFile> inputOf(List<Source> sources) {
-        return sources.stream().filter(source -> !source.spec().published()).flatMap(source -> source.files().stream());
+    private static void requireCounted(PipelineRequest request, Delivery delivery, List<Source> sources) {
+        int files = inputFiles(sources);
+        if (request.expectFiles() != null && request.expectFiles() != files) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "expected " + request.expectFiles() + " input files, but found " + files + " under "
+                            + request.input());
+        }
+        if (request.inputOnWorkers() && request.expectFiles() == null) {
+            for (Source source : sources) {
+                if (!source.spec().published() && !delivery.isListed(source)) {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            "--expect lists no file of " + source.spec().globs()
+                                    + ", so a dead machine's files could be left out. List them, or give --expect-files.");
+                }
+            }
+        }
+    }
+
+    /** The files of the run's input, each counted once. */
+    static int inputFiles(List<Source> sources) {
+        return InputRecord.pinnedFiles(sources).size();
     }
 
     /** The paths that lead to tables of earlier runs, without {@code published/} in front. */

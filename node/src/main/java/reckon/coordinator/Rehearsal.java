@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.IOUtils;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
@@ -25,7 +26,6 @@ import reckon.ledger.PublishedRuns;
 import reckon.plan.RunSettings;
 import reckon.plan.SourceSpec;
 import reckon.planner.PlanOptions;
-import reckon.planner.Planned;
 import reckon.protocol.Work;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
@@ -66,7 +66,7 @@ public final class Rehearsal {
     static void plan(Path folder) throws IOException {
         PipelineRequest request = prepare(folder, ROWS_PER_FILE);
         try (LocalSite site = new LocalSite()) {
-            admit(request, CLUSTER, () -> Catalog.shared(site, request.input(), request.input()));
+            admit(request, site, CLUSTER, () -> Catalog.shared(site, request.input(), request.input()));
         }
     }
 
@@ -83,17 +83,20 @@ public final class Rehearsal {
             }
             admit(
                     request,
+                    site,
                     new PlanOptions.Cluster(machines.size(), machines.size(), machines.size(), 1 << 30),
                     () -> Catalog.onMachines(machines, MadeUpSite.FILES, site, request.input(), request.input()));
         }
     }
 
     /** Takes a request as far as admission would, but records nothing. */
-    private static void admit(PipelineRequest request, PlanOptions.Cluster cluster, Supplier<Catalog> catalog) {
+    private static void admit(
+            PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Supplier<Catalog> catalog) {
         for (int i = 0; i < PLANS; i++) {
-            Planned planned = Planning.with(request, Instant.now(), catalog.get(), cluster, Planning::plan);
-            Command.Admit admit =
-                    new Submission("", request, Instant.now(), 0).command(planned, new PublishedRuns(List.of()));
+            Billing billing = Planning.with(
+                    request, Instant.now(), catalog.get(), site, cluster, planning -> new Billing(request, planning));
+            Command.Admit admit = new Submission("", request, Instant.now(), 0)
+                    .command(billing, billing.night(UnaryOperator.identity(), ""), new PublishedRuns(List.of()));
             var _ = new Work(
                             AdmittedPlan.decode(admit.plan()).stages(),
                             new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))

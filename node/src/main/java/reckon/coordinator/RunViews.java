@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.LedgerState;
+import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.Json;
 import reckon.plan.Retention;
@@ -75,7 +76,14 @@ record RunViews(
                         .read(view -> view.published().replacementOf(run.key()))
                         .orElse(null),
                 run.retention() != Retention.KEPT,
+                state == Run.State.FAILED && wasRefused(run),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
+    }
+
+    private boolean wasRefused(Run run) {
+        Refusal refusal =
+                new Refusal(run.key(), run.admittedAtMillis(), run.result().error());
+        return services.majority().read(view -> view.refusals().contains(refusal));
     }
 
     static RunStatus cancelled(Submission submission) {
@@ -105,6 +113,7 @@ record RunViews(
                 0,
                 submission.request().replaces(),
                 null,
+                false,
                 false,
                 RunStatus.Figures.NONE);
     }

@@ -74,7 +74,12 @@ final class SchedulerHost implements AutoCloseable {
     SchedulerHost(Services services, long term, BooleanSupplier mayRun) {
         this.services = services;
         this.mayRun = mayRun;
-        decisions = new Decisions(services.majority(), term, services.scratch());
+        decisions = new Decisions(
+                services.majority(),
+                term,
+                services.scratch(),
+                request -> new InputVersions(
+                        services.warehouse().records(), services.planning().inputOf(request, this)));
         scheduler =
                 new Scheduler(services.transport().address(), term, Topology.configured(), now(), new HostEffects());
     }

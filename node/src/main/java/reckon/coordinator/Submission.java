@@ -5,17 +5,16 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
-import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
-import reckon.planner.Planned;
+import reckon.plan.night.Night;
+import reckon.planner.explain.Explanation;
 import reckon.warehouse.Warehouse;
 
 /**
@@ -38,42 +37,33 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
     }
 
     /** @param published what the plan has seen */
-    Command.Admit command(Planned planned, PublishedRuns published) {
-        RunProfile profile = profileOf(planned.plan());
+    Command.Admit command(Billing billing, Night night, PublishedRuns published) {
+        StagePlan plan = billing.stages();
+        RunProfile profile = profileOf(plan, night);
         // A night that reads its own earlier tables would list every night before it, and that for good.
         List<String> covers = readsItsOwnTables(profile)
                 ? List.of()
                 : published.shownTo(profile).stream().map(Run::key).toList();
         return new Command.Admit(
                 key,
-                digest(planned.plan()),
-                planned.plan().drawsNumbers(),
+                FormerDigests.digest(request, billing.files().values()),
+                plan.drawsNumbers(),
                 request.again(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                AdmittedPlan.of(request, planned, covers).encode(),
+                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers).encode(),
                 profile,
                 published.seenBy(profile));
     }
 
-    private RunProfile profileOf(StagePlan plan) {
+    private RunProfile profileOf(StagePlan plan, Night night) {
         List<String> tables = plan.tables().stream().map(StagePlan.Table::name).toList();
-        return new RunProfile(true, tables, Planning.publishedPaths(plan.sources()), request.replaces());
+        return new RunProfile(true, tables, Planning.publishedPaths(plan.sources()), request.replaces(), night);
     }
 
     private boolean readsItsOwnTables(RunProfile profile) {
         return profile.paths().stream()
                 .anyMatch(path -> profile.tables().stream().anyMatch(table -> path.matches(key, table)));
-    }
-
-    /** What makes two submissions the same night. Ledgers and warehouses store it, so its recipe never changes. */
-    String digest(StagePlan plan) {
-        List<String> files = Planning.inputOf(plan.sources())
-                .map(file -> file.path() + " " + file.bytes() + " " + file.fingerprint())
-                .distinct()
-                .sorted()
-                .toList();
-        return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(List.of(request.sql(), request.variables(), files)));
     }
 
     private static long millisOf(@Nullable String deadline) {

@@ -79,19 +79,18 @@ public final class RowSampler {
     }
 
     /**
-     * Equal for sources whose whole rows can be compared.
+     * A hash of the names of the columns that whole rows have.
      *
      * @param read the source with only the fields that its pipeline reads
      */
     public static String fieldsOf(Source source, Source read) {
         Pin first = new Pins(source).get(0);
-        return shortHash(source.spec().format()
-                + source.fields().stream()
-                        .filter(field -> read.fields().contains(field)
-                                || !first.constants().containsKey(Layout.keyOf(field.name())))
-                        .map(field -> Layout.keyOf(field.name()))
-                        .sorted()
-                        .collect(joining(",")));
+        return shortHash(source.fields().stream()
+                .filter(field ->
+                        read.fields().contains(field) || !first.constants().containsKey(Layout.keyOf(field.name())))
+                .map(field -> Layout.keyOf(field.name()))
+                .sorted()
+                .collect(joining(",")));
     }
 
     static Optional<RowSampler> ifAsked(Source source, List<Split> splits, List<Column> columns) {

@@ -76,6 +76,16 @@ public final class LocalS3 {
         return endpoint;
     }
 
+    /** The command that runs another with this server as its store. */
+    public List<String> wrapper() {
+        return List.of(
+                "env",
+                "AWS_ENDPOINT_URL_S3=" + endpoint,
+                "AWS_ACCESS_KEY_ID=" + USER,
+                "AWS_SECRET_ACCESS_KEY=" + PASSWORD,
+                "AWS_SESSION_TOKEN=");
+    }
+
     public S3Store store() {
         return new S3Store(settings(S3Settings.DEFAULT_TIMEOUT, endpoint));
     }

@@ -83,7 +83,8 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         false,
                         true,
-                        null),
+                        null,
+                        List.of()),
                 _ -> {});
     }
 

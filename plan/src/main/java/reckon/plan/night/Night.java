@@ -1,7 +1,9 @@
 package reckon.plan.night;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
+import reckon.plan.SourceSpec;
 
 /**
  * What a run bills, as far as the ledger needs it to refuse a second bill. Admission settles all but the samples, which
@@ -14,6 +16,7 @@ import java.util.SortedMap;
  * @param variables a hash of the value of each one that the pipeline reads
  * @param covers if its largest source is other pipelines' published tables, a hash of their files; else empty
  * @param sources its largest sources of input, the largest first
+ * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
  */
 public record Night(
         String timeZone,
@@ -23,31 +26,42 @@ public record Night(
         boolean mayOverlap,
         SortedMap<String, String> variables,
         String covers,
-        List<Billed> sources) {
+        List<Billed> sources,
+        String input) {
     /**
      * @param source its index in the run's plan
      * @param name for messages
-     * @param fields a hash of its format and the names of its columns
+     * @param fields a hash of the names of its columns
      */
-    public record Billed(int source, String name, String fields, RowSample sample) {
+    public record Billed(int source, String name, SourceSpec.Format format, String fields, RowSample sample) {
         private boolean mostlyShares(Billed other) {
-            return sample.mostlyShares(other.sample, fields.equals(other.fields));
+            Optional<Boolean> whole = sample.sharesWholeRows(other.sample);
+            if (whole.isPresent() && (whole.get() || (format == other.format && fields.equals(other.fields)))) {
+                return whole.get();
+            }
+            // The events have the same values as the customers in the column that joins them.
+            return isKindOf(other) && sample.sharesWhatIsRead(other.sample);
+        }
+
+        private boolean isKindOf(Billed other) {
+            return fields.equals(other.fields) || name.equals(other.name);
         }
     }
 
-    /** With the samples that the tasks of its run took. */
-    public Night sampled(List<Scanned> scans) {
+    /** With the samples that the tasks of its run took, and the name of the record of what they read. */
+    public Night read(List<Scanned> scans, String record) {
         List<Billed> sampled = sources.stream()
                 .map(billed -> new Billed(
                         billed.source(),
                         billed.name(),
+                        billed.format(),
                         billed.fields(),
                         scans.stream()
                                 .filter(scan -> scan.source() == billed.source())
                                 .map(Scanned::sample)
                                 .reduce(RowSample.NONE, RowSample::union)))
                 .toList();
-        return new Night(timeZone, request, identity, formerDigest, mayOverlap, variables, covers, sampled);
+        return new Night(timeZone, request, identity, formerDigest, mayOverlap, variables, covers, sampled, record);
     }
 
     /** Whether it is for the same values of the variables that both read, and over mostly the same rows. */
@@ -63,15 +77,15 @@ public record Night(
         // On a quiet night the customers may be the largest source. The other night's events then tell the two apart.
         boolean ownIsThere = earlier.hasRowsOf(sources.getFirst());
         boolean earlierIsHere = hasRowsOf(earlier.sources.getFirst());
-        return (ownIsThere && (earlierIsHere || !hasFieldsOf(earlier.sources.getFirst())))
-                || (earlierIsHere && !earlier.hasFieldsOf(sources.getFirst()));
+        return (ownIsThere && (earlierIsHere || !hasKindOf(earlier.sources.getFirst())))
+                || (earlierIsHere && !earlier.hasKindOf(sources.getFirst()));
     }
 
     private boolean hasRowsOf(Billed other) {
         return sources.stream().anyMatch(other::mostlyShares);
     }
 
-    private boolean hasFieldsOf(Billed other) {
-        return sources.stream().anyMatch(own -> own.fields().equals(other.fields()));
+    private boolean hasKindOf(Billed other) {
+        return sources.stream().anyMatch(other::isKindOf);
     }
 }

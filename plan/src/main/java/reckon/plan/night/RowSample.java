@@ -2,6 +2,7 @@ package reckon.plan.night;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanned, SortedMap<String, Sketch> columns) {
     public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>());
 
-    public static final int WHOLE_HASHES = 256;
+    public static final int WHOLE_HASHES = 128;
     public static final int SCANNED_HASHES = 128;
     public static final int COLUMN_HASHES = 32;
 
@@ -30,18 +31,13 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
                 union(columns, other.columns, COLUMN_HASHES));
     }
 
-    /**
-     * Decides by the best evidence that both have: whole rows, else rows of the same columns, else single columns.
-     *
-     * @param sameFields whether both sources have the same format and columns, so that whole rows could be equal
-     */
-    boolean mostlyShares(RowSample other, boolean sameFields) {
-        if (whole != null && other.whole != null) {
-            boolean shared = whole.mostlyShares(other.whole);
-            if (shared || sameFields) {
-                return shared;
-            }
-        }
+    /** Whether most whole rows are shared. Empty unless both have them. */
+    Optional<Boolean> sharesWholeRows(RowSample other) {
+        return whole == null || other.whole == null ? Optional.empty() : Optional.of(whole.mostlyShares(other.whole));
+    }
+
+    /** By rows if both were scanned for the same columns, and else by the single columns that both have. */
+    boolean sharesWhatIsRead(RowSample other) {
         List<Boolean> byRows = verdicts(scanned, other.scanned, 0);
         if (!byRows.isEmpty()) {
             return !byRows.contains(false);

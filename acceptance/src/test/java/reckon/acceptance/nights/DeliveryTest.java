@@ -1,0 +1,107 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.BILLING;
+import static reckon.acceptance.nights.Office.events;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.cluster.RunningCluster;
+
+/** Input that is not all there yet. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class DeliveryTest {
+    private static final String COUNT = "CREATE TABLE total AS SELECT count(*) FROM read_csv('orders/*.csv');";
+
+    private final Office office;
+
+    DeliveryTest(Office office) {
+        this.office = office;
+    }
+
+    @Test
+    void expectNamesTheMissingDepotAndTheOneThatCameTwice() throws IOException {
+        office.deliver(0);
+        StringBuilder lines = new StringBuilder("_DONE\r\n\n");
+        for (int depot = 0; depot < 5; depot++) {
+            String path = "events/depot-" + depot + ".parquet";
+            lines.append("./" + path + "\t" + Files.size(office.input.resolve(path)) + "\n");
+        }
+        Path list = Files.writeString(office.input.resolve("expected.txt"), lines);
+        office.remove("events/depot-3.parquet");
+        Files.copy(office.input.resolve("events/depot-1.parquet"), office.input.resolve("events/depot-1 (2).parquet"));
+        office.write("events/depot-4.parquet", events(1600, 1700));
+
+        assertThat(office.run("first", BILLING, "--expect", list, "--expect-files", 6)
+                        .expect(1)
+                        .err())
+                .contains(
+                        "_DONE is missing",
+                        "events/depot-3.parquet is missing",
+                        "events/depot-1 (2).parquet is not in the list")
+                .containsPattern("events/depot-4.parquet has \\d+ bytes instead of \\d+")
+                .doesNotContain("customers", "depot-0");
+
+        office.remove("events");
+        office.deliver(0);
+        Files.createFile(office.input.resolve("_DONE"));
+        office.run("first", BILLING, "--expect", list).expect(0);
+    }
+
+    @Test
+    void expectNamesEachFileOfASourceThatHasNoneYet() {
+        assertThat(office.refusal("first", COUNT, "expect", expected("orders/a.csv", "orders/b.csv")))
+                .contains("orders/a.csv is missing", "orders/b.csv is missing");
+    }
+
+    @Test
+    void expectStaysInsideTheInput() {
+        assertThat(office.refusal("first", COUNT, "expect", expected("../other")))
+                .contains("outside the run's input");
+    }
+
+    @Test
+    void expectFindsAMarkerOnS3() throws IOException {
+        office.write("orders/a.csv", events(0, 10));
+        Files.createFile(office.input.resolve("_DONE"));
+        String copy = office.copyToS3();
+        assertThat(office.refusal("first", COUNT, "input", copy, "expect", expected("_DON")))
+                .contains("_DON is missing");
+        office.publish("first", COUNT, "input", copy, "expect", expected("_DONE", "orders/a.csv"));
+    }
+
+    @Test
+    void aCsvFileThatIsStillBeingWrittenIsNotBilledShort() throws Exception {
+        Path file = office.write("orders/a.csv", events(0, 100));
+        String line = "7,7,1.00,dock 0,2027-01-04 00:00:07\n";
+        Files.writeString(file, line, StandardOpenOption.APPEND);
+        var submitted = CompletableFuture.supplyAsync(() -> office.submit("first", COUNT), Thread::startVirtualThread);
+        int rows = 101;
+        for (; !submitted.isDone(); rows += 100) {
+            Thread.sleep(2_000);
+            Files.writeString(file, line.repeat(100), StandardOpenOption.APPEND);
+        }
+        // On a busy machine the file may grow while it is pinned.
+        assertThat(submitted.get().path("error").asString(""))
+                .containsPattern("orders/a.csv (is still being written|has changed)");
+        assertThat(RunningCluster.table(office.publish("first", COUNT), "total"))
+                .containsExactly("" + rows);
+    }
+
+    private static List<Map<String, String>> expected(String... paths) {
+        return Stream.of(paths).map(path -> Map.of("path", path)).toList();
+    }
+}

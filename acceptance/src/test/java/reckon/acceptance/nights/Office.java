@@ -1,0 +1,198 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+import org.opentest4j.TestAbortedException;
+import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
+import reckon.local.Layout;
+import reckon.local.LocalCluster;
+import reckon.plan.ReckonException;
+import reckon.s3.LocalS3;
+import reckon.sql.Sql;
+import tools.jackson.databind.JsonNode;
+
+/** One test's input folder, keys and series, on a cluster that all tests of this package share. */
+final class Office {
+    /** {@code $own} stands for the test's own name. */
+    static final String BILLING = """
+            CREATE TABLE invoices AS
+            SELECT next_number('$own-' || entity, row_number() OVER (PARTITION BY entity ORDER BY customer)) AS number,
+                   customer, sum(weight * rate) AS amount
+            FROM read_parquet('events/*.parquet') JOIN read_parquet('customers.parquet') USING (customer)
+            GROUP BY entity, customer;
+            """;
+
+    private static final AtomicInteger OFFICES = new AtomicInteger();
+
+    final Path input;
+    private final LocalCluster cluster;
+    private final String own = "n" + OFFICES.incrementAndGet();
+
+    Office(LocalCluster cluster, Path folder) throws IOException {
+        this.cluster = cluster;
+        input = Files.createDirectories(folder.resolve(own));
+    }
+
+    /** Every night has the same customers and weights, in the same order. */
+    static String events(long first, long end) {
+        return "SELECT i AS id, i % 40 AS customer, (1 + i % 5)::DECIMAL(9, 2) AS weight, 'dock ' || i % 7 AS note,"
+                + " TIMESTAMP '2027-01-04' + to_seconds(i) AS seen FROM range(" + first + ", " + end + ") events(i)";
+    }
+
+    /** Five depots' files of 400 events each, and the customers. */
+    void deliver(long firstEvent) {
+        for (int depot = 0; depot < 5; depot++) {
+            write(
+                    "events/depot-" + depot + ".parquet",
+                    events(firstEvent + 400L * depot, firstEvent + 400L * (depot + 1)));
+        }
+        writeCustomers(40, "1.5");
+    }
+
+    void writeCustomers(int count, String rate) {
+        write(
+                "customers.parquet",
+                "SELECT i AS customer, 'E' || i % 2 AS entity, " + rate + " AS rate FROM range(" + count + ") t(i)");
+    }
+
+    /** As if it had come a while ago, so that nothing waits for its writer. */
+    Path write(String path, String query, String... options) {
+        try {
+            Path file = input.resolve(path);
+            Files.createDirectories(file.getParent());
+            RunningCluster.rows("COPY (" + query + ") TO " + Sql.literal(file.toString())
+                    + (options.length == 0 ? "" : " (" + String.join(", ", options) + ")"));
+            return Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(60)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void remove(String path) throws IOException {
+        FileUtils.forceDelete(input.resolve(path).toFile());
+    }
+
+    String key(String name) {
+        return own + "-" + name;
+    }
+
+    /** @param fields more of the request, as names and values in turn */
+    JsonNode submit(String name, String sql, Object... fields) {
+        Map<Object, Object> request =
+                new HashMap<>(Map.of("key", key(name), "sql", sql.replace("$own", own), "input", input.toString()));
+        for (int i = 0; i < fields.length; i += 2) {
+            request.put(fields[i], fields[i + 1]);
+        }
+        try {
+            return cluster.client(Duration.ofMinutes(1))
+                    .run(ApiJson.MAPPER.convertValue(request, PipelineRequest.class), _ -> {});
+        } catch (ReckonException e) {
+            return ApiJson.MAPPER.valueToTree(Map.of("refused", true, "error", String.valueOf(e.getMessage())));
+        }
+    }
+
+    JsonNode publish(String name, String sql, Object... fields) {
+        JsonNode run = submit(name, sql, fields);
+        assertThat(run.path("state").asString("")).as(run::toString).isEqualTo("published");
+        return run;
+    }
+
+    String refusal(String name, String sql, Object... fields) {
+        JsonNode run = submit(name, sql, fields);
+        assertThat(run.path("refused").asBoolean(false)).as(run::toString).isTrue();
+        return run.path("error").asString();
+    }
+
+    /** Asserts that a new key is refused in favour of the run named "first". */
+    void assertBilled(String sql, Object... fields) {
+        assertThat(refusal("second", sql, fields))
+                .contains("already billed", "--replaces '" + key("first") + "'", "--again");
+    }
+
+    /** Runs it through the command. */
+    Reckon.Result run(String name, String sql, Object... options) throws IOException {
+        Path file = Files.writeString(input.resolveSibling(key(name) + ".sql"), sql.replace("$own", own));
+        List<Object> arguments = new ArrayList<>(
+                List.of("run", file, "--input", input, "--key", key(name), "--cluster", cluster.folder()));
+        arguments.addAll(List.of(options));
+        return Reckon.call(arguments.toArray());
+    }
+
+    /** Gives each test an office. */
+    static final class Opener implements ParameterResolver {
+        private record Shared(LocalCluster cluster, Path folder) implements AutoCloseable {
+            static Shared start() {
+                try {
+                    Path folder = Files.createTempDirectory("reckon-nights");
+                    Layout.Size size = new Layout.Size(2, 2, "600m");
+                    return new Shared(LocalCluster.start(folder.resolve("cluster"), size, withStore()), folder);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+
+            private static List<String> withStore() throws IOException {
+                try {
+                    return LocalS3.shared().wrapper();
+                } catch (TestAbortedException notInstalled) {
+                    return List.of();
+                }
+            }
+
+            @Override
+            public void close() throws IOException {
+                cluster.stop();
+                FileUtils.deleteDirectory(folder.toFile());
+            }
+        }
+
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == Office.class;
+        }
+
+        @Override
+        public Office resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            Shared shared = context.getRoot()
+                    .getStore(ExtensionContext.Namespace.GLOBAL)
+                    .computeIfAbsent(Shared.class, _ -> Shared.start(), Shared.class);
+            try {
+                return new Office(shared.cluster(), shared.folder());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /** Returns the copy's address. */
+    String copyToS3() throws IOException {
+        LocalS3 s3 = LocalS3.shared();
+        var bucket = s3.newBucket();
+        for (var file : FileUtils.listFiles(input.toFile(), null, true)) {
+            s3.store()
+                    .upload(
+                            file.toPath(),
+                            bucket.resolve(input.relativize(file.toPath()).toString()));
+        }
+        return bucket.toString();
+    }
+}

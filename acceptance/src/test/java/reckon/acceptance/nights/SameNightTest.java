@@ -1,0 +1,246 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.BILLING;
+import static reckon.acceptance.nights.Office.events;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.local.Installation;
+import tools.jackson.databind.JsonNode;
+
+/** A night under a new key. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class SameNightTest {
+    private static final String BY_DAY =
+            BILLING.replace("GROUP BY", "WHERE seen::DATE = getvariable('day')::DATE GROUP BY");
+
+    private final Office office;
+
+    SameNightTest(Office office) {
+        this.office = office;
+        office.deliver(0);
+    }
+
+    @Test
+    void theSettlementIsRefusedAfterALateDepotFileAndTheWaysOnWork() throws IOException {
+        office.remove("events");
+        Reckon.call("generate", office.input, "--events", "2e4").expect(0);
+        String sql = Files.readString(Installation.home().resolve("examples/settlement/settlement.sql"));
+        Path depot = office.input.resolve("events/depot-007-000.parquet");
+        Path late = Files.move(depot, office.input.resolve("late"));
+        Map<String, String> day = Map.of("day", "2027-01-04");
+        long last = office.publish("first", sql, "variables", day)
+                .at("/series/JRN/last")
+                .asLong();
+
+        Files.move(late, depot);
+        assertThat(office.refusal("first", sql, "variables", day)).contains("--replaces");
+        assertThat(office.run("second", sql, "--set", "day=2027-01-04")
+                        .expect(2)
+                        .err())
+                .contains("already billed", "--replaces '" + office.key("first") + "'", "--again");
+        JsonNode corrected = office.publish("second", sql, "variables", day, "replaces", office.key("first"));
+        assertThat(corrected.at("/series/JRN/first").asLong()).isEqualTo(last + 1);
+    }
+
+    @Test
+    void noEditOfTheSqlAndNoUnreadVariableMakesAnotherNight() {
+        String unread = BILLING + "CREATE VIEW spare AS SELECT getvariable('note');";
+        office.publish("first", unread, "variables", Map.of("note", "a"));
+        office.assertBilled(unread, "variables", Map.of("note", "b"));
+        office.assertBilled(BILLING + "\n-- once more\n", "variables", Map.of("unused", "1"));
+        office.assertBilled(BILLING, "time_zone", "Asia/Tokyo");
+        office.assertBilled(BILLING.replace("invoices", "bills").replace("weight * rate", "length(note)"));
+        office.assertBilled(BY_DAY, "variables", Map.of("day", "2027-01-04"));
+        office.publish("second", BILLING, "again", true);
+    }
+
+    @Test
+    void norDoesARenamedCorrectedMissingOrMovedFile() throws IOException {
+        office.publish("first", BILLING);
+        Files.move(office.input.resolve("events/depot-0.parquet"), office.input.resolve("events/z.parquet"));
+        office.assertBilled(BILLING);
+        office.write(
+                "events/depot-1.parquet",
+                "SELECT * REPLACE (9.00::DECIMAL(9, 2) AS weight) FROM (" + events(400, 800) + ")");
+        office.writeCustomers(40, "2.5");
+        office.assertBilled(BILLING);
+        office.remove("events/depot-2.parquet");
+        Files.move(office.input.resolve("events"), office.input.resolve("moved"));
+        office.assertBilled(BILLING.replace("events/", "moved/"));
+    }
+
+    @Test
+    void norDoRowsThatAreSortedSplitAndWrittenAnew() throws IOException {
+        office.publish("first", BILLING);
+        office.remove("events");
+        for (int half = 0; half < 2; half++) {
+            String rows = "FROM (" + events(0, 2000) + ") WHERE id % 2 = " + half + " ORDER BY customer DESC";
+            office.write("events/" + half + ".parquet", rows, "COMPRESSION zstd");
+            office.write("text/" + half + ".csv.gz", rows);
+        }
+        office.assertBilled(BILLING);
+        office.assertBilled(BILLING.replace(
+                "read_parquet('events/*.parquet')", "read_csv('text/*.csv.gz', types = {weight: 'DECIMAL(9,2)'})"));
+    }
+
+    @Test
+    void norDoesCsvThatAnotherToolHasWritten() {
+        String sql = BILLING.replace("read_parquet('events/*.parquet')", "read_csv('events.csv')");
+        office.write("events.csv", events(0, 2000));
+        office.publish("first", sql);
+        office.write(
+                "events.csv",
+                "SELECT note, seen, id, customer, weight::DOUBLE AS weight FROM (" + events(0, 2000)
+                        + ") ORDER BY note",
+                "DELIMITER ';'",
+                "FORCE_QUOTE *");
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void norDoesACopyOnS3() throws IOException {
+        JsonNode first = office.publish("first", BILLING);
+        String copy = office.copyToS3();
+        office.assertBilled(BILLING, "input", copy);
+        assertThat(office.publish("first", BILLING, "input", copy).path("run_id"))
+                .isEqualTo(first.path("run_id"));
+    }
+
+    @Test
+    void aNightThatWasRunFarTooEarlyIsRefusedOnceAllOfItIsThere() {
+        office.publish("first", BILLING);
+        office.write("events/rest.parquet", events(2000, 12_000));
+        office.assertBilled(BILLING);
+    }
+
+    @Test
+    void theNextNightRunsWithTheSameCustomersAndAFifthOfLastNightsEvents() {
+        office.publish("first", BILLING);
+        office.deliver(1600);
+        office.publish("second", BILLING);
+    }
+
+    @Test
+    void theSameFolderRunsForAnotherDayAndForAnotherSeries() {
+        office.write("events/next.parquet", events(90_000, 90_100));
+        office.publish("first", BY_DAY, "variables", Map.of("day", "2027-01-04"));
+        office.publish("second", BY_DAY, "variables", Map.of("day", "2027-01-05"));
+        office.publish("third", BILLING.replace("$own-", "$own-other-"));
+    }
+
+    @Test
+    void aLargeNightIsKnownByWhatItsScanReads() {
+        String wide = "SELECT *, hash(id) AS parcel FROM (%s)";
+        String sql = BILLING.replace("sum(weight * rate) AS amount", "max(parcel) AS parcel, max(seen) AS seen");
+        office.write("large/a.parquet", wide.formatted(events(0, 4_100_000)));
+        sql = sql.replace("events/", "large/");
+        office.publish("first", sql);
+        office.write("large/a.parquet", wide.formatted(events(100_000, 4_200_000)));
+        office.assertBilled(sql);
+        office.assertBilled(sql.replace("max(seen)", "sum(weight)"));
+        office.write("large/a.parquet", wide.formatted(events(3_800_000, 7_900_000)));
+        office.publish("second", sql);
+    }
+
+    @Test
+    void aLargeNextNightRunsThoughTheColumnsThatAreReadAreTheSame() throws IOException {
+        office.remove("events");
+        office.write("events/a.parquet", "SELECT id, customer, weight FROM (" + events(0, 4_100_000) + ")");
+        office.publish("first", BILLING);
+        office.write("events/a.parquet", "SELECT id, customer, weight FROM (" + events(4_100_000, 8_200_000) + ")");
+        office.publish("second", BILLING);
+    }
+
+    @Test
+    void whereTheCustomersAreTheLargestSourceTheRefusalSaysHowToTellNightsApart() {
+        office.writeCustomers(5000, "1.5");
+        office.publish("first", BILLING);
+        office.deliver(2000);
+        office.writeCustomers(5000, "1.5");
+        assertThat(office.refusal("second", BILLING))
+                .contains("customers.parquet", "reference table", "getvariable('day')");
+        // On a busy night the events are the largest, and tell.
+        office.write("events/busy.parquet", events(4000, 10_000));
+        office.publish("second", BILLING);
+    }
+
+    @Test
+    void ofTwoKeysThatRaceWithOneNightOnlyOneIsPublished() {
+        List<CompletableFuture<JsonNode>> runs = Stream.of(BILLING, BILLING.replace("rate)", "rate * 2)"))
+                .map(sql -> CompletableFuture.supplyAsync(
+                        () -> office.submit("key" + sql.length(), sql), Thread::startVirtualThread))
+                .toList();
+        assertThat(runs.stream().map(run -> run.join().path("refused").asBoolean()))
+                .containsExactlyInAnyOrder(true, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ANTI JOIN $billed USING (id)",
+                "WHERE id NOT IN (SELECT id FROM $billed)",
+                "WHERE NOT EXISTS (FROM $billed b WHERE b.id = e.id)",
+                "LEFT JOIN $billed b USING (id) WHERE b.id IS NULL",
+                "WHERE id > (SELECT coalesce(max(id), -1) FROM $billed)"
+            })
+    void aPipelineThatLeavesOutWhatItBilledIsRefusedOnlyIfIdentical(String condition) {
+        String sql = numbered("SELECT e.id FROM read_parquet('events/*.parquet') e " + condition);
+        office.publish("first", sql);
+        office.assertBilled(sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .containsExactly("2000,2001", "2001,2002", "2002,2003");
+    }
+
+    @Test
+    void oneThatOnlyReadsItsEarlierTablesIsRefusedLikeAnyOther() {
+        String sql = numbered(
+                "SELECT e.id, (SELECT count(*) FROM $billed) AS so_far FROM read_parquet('events/*.parquet') e");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void aRollUpSaysWhatItCoversAndRunsUnderANewKeyAfterAnotherNight() {
+        String rollUp = """
+                CREATE TABLE statement AS SELECT next_number('$own-STM', row_number() OVER ()) AS number, invoices
+                FROM (SELECT count(*) AS invoices FROM read_parquet('published/$own-night*/invoices/*.parquet'));""";
+        office.publish("night1", BILLING);
+        office.publish("first", rollUp);
+        office.assertBilled(rollUp.replace("count(*)", "count(customer)"));
+        office.deliver(2000);
+        office.publish("night2", BILLING);
+
+        JsonNode repeated = office.publish("first", rollUp);
+        assertThat(repeated.path("covers").valueStream().map(JsonNode::asString))
+                .containsExactly(office.key("night1"));
+        assertThat(RunningCluster.table(repeated, "statement")).containsExactly("1,40");
+        assertThat(RunningCluster.table(office.publish("second", rollUp), "statement"))
+                .containsExactly("2,80");
+    }
+
+    private static String numbered(String rows) {
+        return "CREATE TABLE billed AS SELECT *, next_number('$own', row_number() OVER (ORDER BY id)) AS number FROM (%s);"
+                .formatted(rows.replace(
+                        "$billed", "read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT'})"));
+    }
+}

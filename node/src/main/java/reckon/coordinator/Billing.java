@@ -1,0 +1,209 @@
+package reckon.coordinator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
+import reckon.api.PipelineRequest;
+import reckon.input.RowSampler;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Json;
+import reckon.plan.PublishedPath;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
+import reckon.plan.StagePlan;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.plan.night.RowSample;
+import reckon.planner.Planned;
+import reckon.planner.rewrite.LeavesOutBilled;
+import reckon.planner.rewrite.ReadFields;
+import reckon.sql.Wording;
+
+/** A planned submission, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
+final class Billing {
+    /** A late file or a quiet night can change which source is the largest. */
+    private static final int SAMPLED_SOURCES = 3;
+    /** Up to these sizes, a second pass over a source takes less than a second of one core. */
+    private static final long SMALL_BYTES = 64 << 20;
+
+    private static final long SMALL_ROWS = 4_000_000;
+    /** With so many possible values for each row, two nights share at most a quarter of their rows by chance. */
+    private static final double VALUES_PER_ROW = 4;
+
+    private static final int LEAST_REPEATS = 3;
+    private static final int HASH_DIGITS = 32;
+
+    private final PipelineRequest request;
+    private final Planned planned;
+    private final List<Source> sources;
+    private final SortedMap<String, String> variables;
+    private final List<Night.Billed> sampled = new ArrayList<>();
+    private final List<Source> othersTables;
+    private final boolean rollsUp;
+    private final boolean leavesOutBilled;
+
+    Billing(PipelineRequest request, Planning planning) {
+        this.request = request;
+        planned = planning.plan();
+        sources = new ArrayList<>(planned.plan().sources());
+        variables = Wording.variablesRead(request.sql(), request.variables());
+        List<Integer> bySize = scannedSources(planned.plan()).stream()
+                .filter(index -> sources.get(index).rows() > 0 && !isOwnTable(index))
+                .sorted(Comparator.comparingLong(index -> -sources.get(index).rows()))
+                .toList();
+        othersTables = bySize.stream()
+                .map(sources::get)
+                .filter(source -> source.spec().published())
+                .toList();
+        rollsUp = !bySize.isEmpty() && sources.get(bySize.getFirst()).spec().published();
+        leavesOutBilled = drawsNumbers() && LeavesOutBilled.in(planning.pipeline(), this::isOwnTable);
+        if (drawsNumbers()) {
+            List<Source> read = ReadFields.of(planning.pipeline());
+            bySize.stream()
+                    .filter(index -> !sources.get(index).spec().published())
+                    .limit(SAMPLED_SOURCES)
+                    .forEach(index -> sample(index, read.get(index), planning));
+        }
+    }
+
+    Planned planned() {
+        return planned;
+    }
+
+    /** The plan, whose scans take the samples. */
+    StagePlan stages() {
+        StagePlan plan = planned.plan();
+        return new StagePlan(List.copyOf(sources), plan.stages(), plan.edges(), plan.rounds(), plan.tables());
+    }
+
+    SortedMap<String, PinnedFile> files() {
+        return InputRecord.pinnedFiles(sources);
+    }
+
+    boolean drawsNumbers() {
+        return planned.plan().drawsNumbers();
+    }
+
+    boolean leavesOutBilled() {
+        return leavesOutBilled;
+    }
+
+    SortedMap<String, String> variablesRead() {
+        return variables;
+    }
+
+    /** Whether it is a roll-up, or leaves out what it billed, and reads another pipeline's table of this run. */
+    boolean takesIn(String key) {
+        return (rollsUp || leavesOutBilled) && othersFiles().stream().anyMatch(path -> path.startsWith(key + "/"));
+    }
+
+    /** @param distinguish makes the identity differ from those of runs whose files only look the same */
+    Night night(UnaryOperator<String> distinguish, String formerDigest) {
+        List<Object> work = leavesOutBilled
+                ? List.of(request.sql(), request.variables())
+                : List.of(Wording.tokens(request.sql()), variables);
+        SortedMap<String, String> values = new TreeMap<>();
+        variables.forEach((name, value) -> values.put(name, hashOf(value)));
+        return new Night(
+                request.timeZone(),
+                hashOf(List.of(request.sql(), request.variables(), describe(file -> ""))),
+                drawsNumbers()
+                        ? distinguish.apply(hashOf(List.of(work, describe(PinnedFile::fingerprint), othersFiles())))
+                        : "",
+                formerDigest,
+                leavesOutBilled || request.again(),
+                values,
+                rollsUp ? hashOf(othersFiles()) : "",
+                List.copyOf(sampled),
+                "");
+    }
+
+    static String hashOf(Object value) {
+        return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
+    }
+
+    private void sample(int index, Source read, Planning planning) {
+        Source source = sources.get(index);
+        boolean small = source.rows() <= SMALL_ROWS
+                && source.files().stream().mapToLong(PinnedFile::bytes).sum() <= SMALL_BYTES;
+        // Otherwise nothing could tell the next night from this one.
+        boolean whole =
+                small || (variables.isEmpty() && sampled.isEmpty() && readsRepeatingRows(index, read, planning));
+        sources.set(index, RowSampler.ask(source, whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED));
+        sampled.add(new Night.Billed(
+                index,
+                source.spec().globs().getFirst() + (source.spec().globs().size() > 1 ? " and others" : ""),
+                source.spec().format(),
+                RowSampler.fieldsOf(source, read),
+                RowSample.NONE));
+    }
+
+    /** Whether the columns that are read have too few values to tell one row from another. */
+    private static boolean readsRepeatingRows(int index, Source read, Planning planning) {
+        List<Expr> columns = IntStream.range(0, read.fields().size())
+                .<Expr>mapToObj(field -> new Column(
+                                field,
+                                read.fields().get(field).name(),
+                                read.fields().get(field).type())
+                        .ref())
+                .toList();
+        return columns.isEmpty()
+                || planning.statistics()
+                        .keys(index, columns, Expr.Literal.TRUE)
+                        .filter(keys -> {
+                            // By the birthday rule, n draws from d values repeat about n * n / 2d times.
+                            double repeats = keys.sightings() - keys.distinct();
+                            double values = (double) keys.sightings() * keys.sightings() / (2 * repeats);
+                            return repeats >= LEAST_REPEATS && values < VALUES_PER_ROW * read.rows();
+                        })
+                        .isPresent();
+    }
+
+    private static List<Integer> scannedSources(StagePlan plan) {
+        return plan.stages().stream()
+                .flatMap(stage -> stage.steps().stream())
+                .flatMap(step -> step.body().operators())
+                .<Integer>mapMulti((rel, indexes) -> {
+                    if (rel instanceof Rel.Scan scan) {
+                        indexes.accept(scan.source());
+                    }
+                })
+                .distinct()
+                .sorted()
+                .filter(index -> !plan.sources().get(index).spec().options().containsKey(SourceSpec.REJECTS))
+                .toList();
+    }
+
+    private boolean isOwnTable(int index) {
+        Source source = sources.get(index);
+        return source.spec().published()
+                && source.spec().globs().stream()
+                        .map(PublishedPath::new)
+                        .anyMatch(path ->
+                                planned.plan().tables().stream().anyMatch(table -> path.matchesTable(table.name())));
+    }
+
+    private List<String> othersFiles() {
+        return othersTables.stream()
+                .flatMap(source -> source.files().stream())
+                .map(file -> file.path() + " " + file.bytes() + " " + file.fingerprint())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private List<String> describe(Function<PinnedFile, String> version) {
+        return files().values().stream()
+                .map(file -> file.path() + " " + file.bytes() + " " + version.apply(file))
+                .toList();
+    }
+}

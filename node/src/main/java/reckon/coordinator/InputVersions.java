@@ -1,0 +1,63 @@
+package reckon.coordinator;
+
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import reckon.input.InputFiles;
+import reckon.ledger.Run;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.TaskReport;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.plan.night.Scanned;
+import reckon.warehouse.Records;
+
+/** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
+record InputVersions(Records records, InputFiles input) {
+    /** Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned. */
+    @Nullable
+    Night keep(ActiveRun active, List<TaskReport> reports) {
+        Night night = active.run().profile().night();
+        List<Source> sources = active.plan().stages().sources();
+        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
+        if (night == null || pinned.isEmpty()) {
+            return night;
+        }
+        List<Scanned> scans =
+                reports.stream().flatMap(report -> report.scans().stream()).toList();
+        InputRecord record = InputRecord.of(input.root(), sources, scans);
+        input.mixedIn(record, pinned).ifPresent(path -> {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The copies of " + path + " differ, and the run has read parts of more than one."
+                            + " Remove the wrong one, or copy the file again.");
+        });
+        byte[] bytes = record.encode();
+        String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
+        records.create(name, bytes);
+        return night.read(scans, name);
+    }
+
+    /**
+     * A file whose content is not what a committed run read.
+     *
+     * @param pinned the files as they are now, with that run's paths and sizes
+     */
+    Optional<String> changedSince(Run run, SortedMap<String, PinnedFile> pinned) {
+        Night night = run.profile().night();
+        if (night == null || night.input().isEmpty()) {
+            return Optional.empty();
+        }
+        byte[] bytes = records.parse(night.input(), InputStream::readAllBytes)
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "The input cannot be compared with that of run '%s': the warehouse has lost %s/%s. Restore that file."
+                                .formatted(run.key(), Records.FOLDER, night.input())));
+        return input.changedSince(InputRecord.decode(bytes), pinned);
+    }
+}

@@ -1,0 +1,90 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import reckon.input.InputFiles;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Reply.Refused;
+import reckon.ledger.Run;
+import reckon.plan.night.Night;
+
+/** Compares a submission's files with those of runs that look the same to the ledger. Its methods block. */
+record Repeats(Services services, InputVersions versions, Billing billing) {
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+
+    Night nightOf(Submission submission) {
+        List<Run> committed = services.majority().read(view -> view.published().all());
+        // The ledger does not look for twins of a key that it has.
+        if (!billing.drawsNumbers()
+                || committed.stream().anyMatch(run -> run.key().equals(submission.key()))) {
+            return billing.night(UnaryOperator.identity(), "");
+        }
+        List<Run> replaced =
+                new PublishedRuns(committed).lineFrom(submission.request().replaces());
+        List<Run> rivals =
+                committed.stream().filter(run -> !replaced.contains(run)).toList();
+        return billing.night(
+                identity -> distinguish(identity, committed),
+                new FormerDigests(submission.request(), billing).among(rivals));
+    }
+
+    /**
+     * The run that the submission's key already has, unless the input has changed since.
+     *
+     * @param deposed whether this term has ended
+     */
+    Run attach(Run found, String digest, BooleanSupplier deposed) {
+        Run run = found;
+        if (run.state().isUndecided() && !run.digest().equals(digest)) {
+            throw Majority.asMistake(Refused.keyTaken(run.key()));
+        }
+        // The run may have read the file before it was written, and then has its hash once it has ended.
+        while (run.state().isUndecided() && isWrittenAfter(run)) {
+            if (deposed.getAsBoolean()) {
+                throw services.majority().notLeader();
+            }
+            services.changes().await(LOOK_AGAIN, () -> !latest(found).state().isUndecided());
+            run = latest(found);
+        }
+        if (run.state().isCommitted()) {
+            Optional<String> changed = versions.changedSince(run, billing.files());
+            if (changed.isPresent()) {
+                throw Majority.asMistake(Refused.otherInput(run.key(), changed.get()));
+            }
+        }
+        return run;
+    }
+
+    /**
+     * Files can differ where admission does not look. If those of the runs with this identity do, the submission gets
+     * another, which the next submission of the same files will arrive at too.
+     */
+    private String distinguish(String identity, List<Run> committed) {
+        List<Run> alike = committed.stream()
+                .filter(run -> Optional.ofNullable(run.profile().night())
+                        .map(Night::identity)
+                        .equals(Optional.of(identity)))
+                .toList();
+        boolean differs = !alike.isEmpty()
+                && alike.stream()
+                        .allMatch(run ->
+                                versions.changedSince(run, billing.files()).isPresent());
+        return differs ? distinguish(Billing.hashOf(identity + alike.getFirst().id()), committed) : identity;
+    }
+
+    private Run latest(Run run) {
+        return services.majority()
+                .read(view -> view.runById(run.id()))
+                .orElseThrow(() -> services.majority().notLeader());
+    }
+
+    private boolean isWrittenAfter(Run run) {
+        return billing.stages().sources().stream()
+                .filter(source -> !source.spec().published())
+                .flatMap(source -> InputFiles.writtenMillis(source).values().stream())
+                .anyMatch(written -> written > run.admittedAtMillis());
+    }
+}
