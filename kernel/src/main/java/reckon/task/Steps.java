@@ -16,6 +16,11 @@ import reckon.plan.Stage;
 
 /** Who reads each step of a stage, and the rows of those steps that are held for their readers. */
 final class Steps {
+    /** Past these a step is held, so that a long chain of steps neither overflows the stack nor doubles its work. */
+    private static final int DEEPEST_INLINED = 100;
+
+    private static final int MOST_RUNS = 64;
+
     private static final class Held {
         final HeldRows rows;
         final List<Column> columns;
@@ -35,15 +40,23 @@ final class Steps {
 
     Steps(Stage stage) {
         stage.steps().forEach(step -> byName.put(step.name(), step));
+        Map<String, Integer> operatorsAbove = new HashMap<>();
         for (Stage.Step step : stage.steps().reversed()) {
             int reads = readersOf(step.name()).size();
-            if (step.sinks().isEmpty() && (reads == 1 || isCheap(step.body()))) {
+            int nested =
+                    operatorsAbove.getOrDefault(step.name(), 0) + step.body().depth();
+
+            if (step.sinks().isEmpty()
+                    && (reads == 1 || (reads <= MOST_RUNS && isCheap(step.body())))
+                    && nested <= DEEPEST_INLINED) {
                 inlined.add(step.name());
             }
             int runs = isInlined(step) ? reads : 1;
+            int depth = isInlined(step) ? nested : step.body().depth();
             step.body().operators().forEach(operator -> {
                 if (operator instanceof Rel.Read read) {
                     readersOf(read.step()).addAll(Collections.nCopies(runs, read));
+                    operatorsAbove.merge(read.step(), depth, Math::max);
                 }
             });
         }

@@ -99,6 +99,7 @@ public sealed interface Expr {
 
     /** This expression with each of its direct operands replaced. */
     default Expr mapOperands(UnaryOperator<Expr> map) {
+        PlanningThread.checkpoint();
         return switch (this) {
             case Ref _, Literal _, TaskIndex _ -> this;
             case Call e -> new Call(e.function(), mapAll(e.arguments(), map), e.result(), e.isVolatile());

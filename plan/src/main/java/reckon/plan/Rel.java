@@ -182,6 +182,7 @@ public sealed interface Rel {
 
     /** This operator with each of its direct inputs replaced, left to right. */
     default Rel mapInputs(UnaryOperator<Rel> map) {
+        PlanningThread.checkpoint();
         return switch (this) {
             case Scan _, Values _, Read _, Receive _ -> this;
             case Filter r -> new Filter(map.apply(r.input()), r.predicate());
@@ -221,7 +222,19 @@ public sealed interface Rel {
 
     /** This operator and all below it, parents first. */
     default Stream<Rel> operators() {
-        return Stream.concat(Stream.of(this), inputs().stream().flatMap(Rel::operators));
+        List<Rel> all = new ArrayList<>();
+        collect(this, all);
+        return all.stream();
+    }
+
+    /** The operators on the longest way down. */
+    default int depth() {
+        return 1 + inputs().stream().mapToInt(Rel::depth).max().orElse(0);
+    }
+
+    private static void collect(Rel rel, List<Rel> all) {
+        all.add(rel);
+        rel.inputs().forEach(input -> collect(input, all));
     }
 
     private static List<Column> append(List<Column> first, Stream<Column> more) {

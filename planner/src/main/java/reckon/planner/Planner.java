@@ -1,6 +1,7 @@
 package reckon.planner;
 
 import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
 import reckon.planner.rewrite.Rewriter;
 import reckon.planner.stage.StagePlanner;
 
@@ -9,6 +10,7 @@ public final class Planner {
     private Planner() {}
 
     public static Planned plan(Pipeline pipeline, Statistics statistics, PlanOptions options) {
-        return StagePlanner.plan(pipeline, Rewriter.rewrite(pipeline, statistics, options), statistics, options);
+        return PlanningThread.call(() ->
+                StagePlanner.plan(pipeline, Rewriter.rewrite(pipeline, statistics, options), statistics, options));
     }
 }

@@ -1,19 +1,16 @@
 package reckon.sql;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
 /** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
 public final class Binder {
-    /** DuckDB recurses on the caller's stack, and an overflow there ends the process. */
-    private static final long STACK_BYTES = 256L << 20;
 
     private Binder() {}
 
@@ -34,18 +31,7 @@ public final class Binder {
             BindSettings settings,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
-        try {
-            return CompletableFuture.supplyAsync(
-                            () -> bindHere(fileName, sql, settings, foresee, sources),
-                            task -> Thread.ofPlatform()
-                                    .name("binder")
-                                    .daemon()
-                                    .stackSize(STACK_BYTES)
-                                    .start(task))
-                    .join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
+        return PlanningThread.call(() -> bindHere(fileName, sql, settings, foresee, sources));
     }
 
     private static Pipeline bindHere(
@@ -71,6 +57,7 @@ public final class Binder {
     }
 
     private static void bind(StatementBinder binder, Definition definition, String fileName) {
+        PlanningThread.checkpoint();
         try {
             binder.bind(definition);
         } catch (Refusal refusal) {

@@ -99,7 +99,7 @@ final class Steps {
         for (Step part : parts) {
             Rel body = inline(part.body(), inlined);
             int reads = readers.getOrDefault(part.name(), 0);
-            if (reads == 1 && depth(body) < DEEPEST_INLINED) {
+            if (reads == 1 && body.depth() < DEEPEST_INLINED) {
                 inlined.put(part.name(), body);
             } else if (reads > 0) {
                 steps.add(new Step(part.name(), Role.VIEW, body, statement.line()));
@@ -107,7 +107,7 @@ final class Steps {
         }
         steps.add(statement.withBody(inline(statement.body(), inlined)));
         parts.clear();
-        if (steps.stream().anyMatch(step -> depth(step.body()) > Limits.OPERATOR_DEPTH)) {
+        if (steps.stream().anyMatch(step -> step.body().depth() > Limits.OPERATOR_DEPTH)) {
             throw new Refusal("the statement nests more than " + Limits.OPERATOR_DEPTH
                     + " operators, such as joins and subqueries; make a part of it a view");
         }
@@ -134,9 +134,5 @@ final class Steps {
         List<Assignment> renames = read.assignments();
         Rel body = bodies.get(read.step());
         return renames.isEmpty() ? body : new Rel.Project(body, renames);
-    }
-
-    private static int depth(Rel rel) {
-        return 1 + rel.inputs().stream().mapToInt(Steps::depth).max().orElse(0);
     }
 }

@@ -3,8 +3,10 @@ package reckon.planner.estimate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,8 +29,11 @@ final class JoinedFields {
 
     record Partner(int source, List<Expr> fields) {}
 
+    private record StepColumn(String step, Column column) {}
+
     private final Map<String, Rel> steps;
-    private final Map<Field, List<Field>> partners = new HashMap<>();
+    private final Map<Field, Set<Field>> partners = new HashMap<>();
+    private final Map<StepColumn, Optional<Field>> traced = new HashMap<>();
 
     JoinedFields(Pipeline pipeline, Map<String, Rel> steps) {
         this.steps = steps;
@@ -43,9 +48,9 @@ final class JoinedFields {
     List<Partner> partners(int source, List<Expr> fields) {
         Map<Integer, List<Expr>> found = new TreeMap<>();
         for (Expr field : fields) {
-            List<Field> others = field instanceof Expr.Ref ref
-                    ? partners.getOrDefault(Field.of(source, ref.column()), List.of())
-                    : List.of();
+            Set<Field> others = field instanceof Expr.Ref ref
+                    ? partners.getOrDefault(Field.of(source, ref.column()), Set.of())
+                    : Set.of();
             Set<Integer> seen = new HashSet<>();
             others.stream()
                     .filter(other -> seen.add(other.source()))
@@ -62,8 +67,8 @@ final class JoinedFields {
         Optional<Field> left = trace(join.left(), key.left());
         Optional<Field> right = trace(join.right(), key.right());
         if (left.isPresent() && right.isPresent()) {
-            partners.computeIfAbsent(left.get(), _ -> new ArrayList<>()).add(right.get());
-            partners.computeIfAbsent(right.get(), _ -> new ArrayList<>()).add(left.get());
+            partners.computeIfAbsent(left.get(), _ -> new LinkedHashSet<>()).add(right.get());
+            partners.computeIfAbsent(right.get(), _ -> new LinkedHashSet<>()).add(left.get());
         }
     }
 
@@ -73,7 +78,11 @@ final class JoinedFields {
         }
         if (rel instanceof Rel.Read read) {
             Column origin = read.origins().get(read.columns().indexOf(column));
-            return Optional.ofNullable(steps.get(read.step())).flatMap(body -> trace(body, origin));
+            StepColumn key = new StepColumn(read.step(), origin);
+            if (!traced.containsKey(key)) {
+                traced.put(key, Optional.ofNullable(steps.get(read.step())).flatMap(body -> trace(body, origin)));
+            }
+            return Objects.requireNonNull(traced.get(key));
         }
         if (rel instanceof Rel.Union union) {
             Rel first = union.branches().getFirst();

@@ -2,10 +2,12 @@ package reckon.planner.estimate;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleBiFunction;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Source;
@@ -25,6 +27,11 @@ final class KeyCounts {
 
     private final Statistics statistics;
     private final JoinedFields joined;
+
+    /** The branches of a union may come from one union in turn, which would be visited once for each way to it. */
+    private final IdentityHashMap<Estimate.Part, Double> distinctOfParts = new IdentityHashMap<>();
+
+    private final IdentityHashMap<Estimate.Part, Double> hottestOfParts = new IdentityHashMap<>();
 
     KeyCounts(List<Source> sources, Statistics statistics, JoinedFields joined) {
         sourceRows = sources.stream().mapToDouble(Source::rows).toArray();
@@ -85,7 +92,7 @@ final class KeyCounts {
             return values.maxDistinct();
         }
         double most = values.parts().stream()
-                .mapToDouble(part -> distinct(part.branch(), List.of(part.column())))
+                .mapToDouble(part -> once(distinctOfParts, part, this::distinct))
                 .max()
                 .orElse(1);
         return Math.min(values.maxDistinct(), most + values.parts().size() - 1);
@@ -96,9 +103,21 @@ final class KeyCounts {
         double hotRows = 0;
         for (Estimate.Part part : values.parts()) {
             rows += part.branch().rows();
-            hotRows += part.branch().rows() * hottestShare(part.branch(), List.of(part.column()));
+            hotRows += part.branch().rows() * once(hottestOfParts, part, this::hottestShare);
         }
         return rows > 0 ? hotRows / rows : 1 / values.maxDistinct();
+    }
+
+    private static double once(
+            IdentityHashMap<Estimate.Part, Double> known,
+            Estimate.Part part,
+            ToDoubleBiFunction<Estimate, List<Column>> measure) {
+        Double value = known.get(part);
+        if (value == null) {
+            value = measure.applyAsDouble(part.branch(), List.of(part.column()));
+            known.put(part, value);
+        }
+        return value;
     }
 
     private double sampledHottestShare(Rows rows, List<Expr> keys) {

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.planner.Growth;
 import reckon.planner.Statistics;
 import reckon.planner.estimate.Estimate.Origin;
 import reckon.planner.estimate.Estimate.Rows;
@@ -20,6 +22,11 @@ final class Selectivity {
     private static final double RANGE = 1.0 / 3;
     private static final double UNKNOWN = 0.5;
 
+    /** Past these the sample is not asked: definitions can double at every view, and each question repeats all filters. */
+    private static final int MAX_INLINED_WEIGHT = 100;
+
+    private static final int MAX_PASSED_TERMS = 50;
+
     private final Statistics statistics;
     private final KeyCounts keyCounts;
 
@@ -28,7 +35,7 @@ final class Selectivity {
         this.keyCounts = keyCounts;
     }
 
-    /** The expression in terms of a source's fields, if it reads just one source. */
+    /** The expression in terms of a source's fields, if it reads just one source and does not grow large. */
     static Optional<Origin> trace(Estimate input, Expr expression) {
         List<Origin> origins = new ArrayList<>();
         for (Column column : expression.reads()) {
@@ -43,9 +50,12 @@ final class Selectivity {
         if (origins.isEmpty() || expression.makesChoice()) {
             return Optional.empty();
         }
-        Expr value = expression.substitute(
+        UnaryOperator<Expr> inline = expr -> expr.substitute(
                 column -> Objects.requireNonNull(input.of(column).origin()).value());
-        return Optional.of(new Origin(origins.getFirst().rows(), value));
+        Expr value = inline.apply(expression);
+        boolean bounded = Growth.weight(value) <= Growth.weight(expression) + MAX_INLINED_WEIGHT
+                && Growth.staysShallow(expression, inline);
+        return bounded ? Optional.of(new Origin(origins.getFirst().rows(), value)) : Optional.empty();
     }
 
     Estimate filter(Estimate input, Expr predicate) {
@@ -72,7 +82,9 @@ final class Selectivity {
         Expr both = Expr.and(Stream.concat(rows.passed().conjuncts().stream(), terms.stream())
                 .distinct()
                 .toList());
-        OptionalDouble after = statistics.selectivity(rows.source(), both);
+        OptionalDouble after = both.conjuncts().size() > MAX_PASSED_TERMS
+                ? OptionalDouble.empty()
+                : statistics.selectivity(rows.source(), both);
         if (after.isEmpty()) {
             return input.resized(input.rows() * guess(new Estimate(1, Map.of()), Expr.and(terms)));
         }

@@ -99,8 +99,9 @@ final class CheckGaps {
                 series.ref(),
                 text(" would have a gap: "),
                 count.ref(),
-                text(" of the rows numbered on line " + line
-                        + " reach no output. Filter before numbering, or pass --allow-gaps"));
+                text(
+                        " of the rows numbered on line " + line
+                                + " reach no output with their number whole. Filter before numbering, publish the number itself, or pass --allow-gaps"));
         return new Rel.Project(
                 new Rel.Aggregate(lost, List.of(series), List.of(AggregateCall.of(count, "count_star"))),
                 List.of(new Assignment(

@@ -2,8 +2,10 @@ package reckon.planner.rewrite;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import reckon.plan.ColumnFactory;
@@ -23,7 +25,7 @@ final class Context {
     final PlanOptions options;
     private final Statistics statistics;
     private final Set<String> stepNames = new HashSet<>();
-    private final List<Note> notes = new ArrayList<>();
+    private final Map<String, Note> notesByText = new LinkedHashMap<>();
 
     Context(Pipeline pipeline, Statistics statistics, PlanOptions options) {
         this.columns = new ColumnFactory(pipeline.nextColumnId());
@@ -55,9 +57,7 @@ final class Context {
 
         /** Rules run repeatedly and views are merged, so the first step that a text is said of keeps it. */
         void note(String rule, boolean applied, String text) {
-            if (notes.stream().noneMatch(note -> note.text().equals(text))) {
-                notes.add(new Note(rule, step.name(), applied, text));
-            }
+            notesByText.putIfAbsent(text, new Note(rule, step.name(), applied, text));
         }
     }
 
@@ -97,6 +97,6 @@ final class Context {
     }
 
     List<Note> notes() {
-        return List.copyOf(notes);
+        return List.copyOf(notesByText.values());
     }
 }

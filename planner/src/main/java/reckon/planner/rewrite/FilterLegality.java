@@ -8,11 +8,10 @@ import reckon.plan.Expr;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.ExprText;
+import reckon.planner.Growth;
 
 /** The one place that decides whether a filter may run before an operator rather than after it. */
 final class FilterLegality {
-    /** Inlining a chain of projections can double a predicate at each of them. */
-    private static final int MAX_INLINED_NODES = 10_000;
 
     private static final String WOULD_MEET_MORE_ROWS =
             "it can raise an error, and would meet rows that it does not meet as written";
@@ -57,7 +56,7 @@ final class FilterLegality {
 
     private static Optional<String> project(Rel.Project project, Expr predicate) {
         UnaryOperator<Expr> inline = Rels.inlining(project.assignments());
-        return unless(size(inline.apply(predicate)) <= MAX_INLINED_NODES + size(predicate), "it would grow too large")
+        return unless(Growth.isBounded(predicate, inline), "it would grow too large")
                 .or(() -> unless(
                         Raising.readInsideTry(predicate)
                                 .allMatch(column -> Raising.isCatchable(inline.apply(column.ref()))),
@@ -118,10 +117,6 @@ final class FilterLegality {
         boolean onlyCompares = expr instanceof Expr.Compare || expr instanceof Expr.In || expr instanceof Expr.IsNull;
         return expr.operands().stream()
                 .allMatch(operand -> (onlyCompares && operand instanceof Expr.Ref) || treatsEqualsAlike(operand));
-    }
-
-    private static int size(Expr expr) {
-        return 1 + expr.operands().stream().mapToInt(FilterLegality::size).sum();
     }
 
     private static Optional<String> unless(boolean allowed, String reason) {

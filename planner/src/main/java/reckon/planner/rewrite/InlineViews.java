@@ -11,6 +11,9 @@ import reckon.plan.Rel;
 
 /** Puts a view that is read once in the place of its reader. A view that makes a choice stays a step. */
 final class InlineViews {
+    /** Many rules look at all that is below each operator, so a long chain is planned in pieces. */
+    private static final int DEEPEST_INLINED = 100;
+
     private InlineViews() {}
 
     static Pipeline apply(Pipeline pipeline, Context context) {
@@ -27,7 +30,8 @@ final class InlineViews {
                             : rel);
             if (step.role() == Pipeline.Role.VIEW
                     && Collections.frequency(reads, step.name()) == 1
-                    && !Rels.makesChoice(body)) {
+                    && !Rels.makesChoice(body)
+                    && body.depth() <= DEEPEST_INLINED) {
                 inlined.put(step.name(), body);
             } else {
                 steps.add(step.withBody(body));

@@ -9,9 +9,10 @@ import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
+import reckon.planner.Growth;
 
 /**
- * Makes one projection of two, unless a value would be computed twice or inside a TRY, and none of one that changes
+ * Makes one projection of two, unless a value would be computed twice, inside a TRY or nested deeply, and none of one that changes
  * nothing.
  */
 final class MergeProjections {
@@ -19,7 +20,10 @@ final class MergeProjections {
 
     static Rel merge(Rel.Project outer) {
         Rel.Project merged = outer;
-        if (outer.input() instanceof Rel.Project inner && !repeatsWork(outer, inner) && !hidesErrors(outer, inner)) {
+        if (outer.input() instanceof Rel.Project inner
+                && !repeatsWork(outer, inner)
+                && !hidesErrors(outer, inner)
+                && staysShallow(outer, inner)) {
             UnaryOperator<Expr> inline = Rels.inlining(inner.assignments());
             merged = new Rel.Project(
                     inner.input(),
@@ -30,6 +34,13 @@ final class MergeProjections {
         return merged.assignments().stream().allMatch(Assignment::isKept)
                 ? Rels.exactly(merged.input(), merged.columns())
                 : merged;
+    }
+
+    private static boolean staysShallow(Rel.Project outer, Rel.Project inner) {
+        UnaryOperator<Expr> inline = Rels.inlining(inner.assignments());
+        return outer.assignments().stream()
+                .map(Assignment::value)
+                .allMatch(value -> value instanceof Expr.Ref || Growth.staysShallow(value, inline));
     }
 
     private static boolean hidesErrors(Rel.Project outer, Rel.Project inner) {

@@ -12,6 +12,7 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
 import reckon.planner.ExprText;
+import reckon.planner.Growth;
 import reckon.planner.Rule;
 
 /**
@@ -21,6 +22,8 @@ import reckon.planner.Rule;
  * <p>With the rule off, filters move only as far as it takes to turn cross products into joins.
  */
 final class MoveFilters {
+    private static final int MAX_WEIGHT_FROM_READERS = 64;
+
     private final Context context;
     private final Context.Site site;
     private final FilterLanding landing;
@@ -52,7 +55,7 @@ final class MoveFilters {
         }
         List<Expr> wanted = wantedByReaders.getOrDefault(step.name(), List.of(Expr.Literal.TRUE));
         List<MovingFilter> filters = new ArrayList<>();
-        for (MovingFilter filter : MovingFilter.optional(Expr.or(wanted))) {
+        for (MovingFilter filter : affordable(MovingFilter.optional(Expr.or(wanted)))) {
             // A join condition is worth having whatever the sample says.
             if (leadsToCrossProduct(step.body())) {
                 filters.add(new MovingFilter(filter.predicate(), false));
@@ -67,6 +70,20 @@ final class MoveFilters {
             }
         }
         return filters;
+    }
+
+    /** Readers pass on what their own readers want, so without a limit this would double at each view that is read twice. */
+    private static List<MovingFilter> affordable(List<MovingFilter> filters) {
+        List<MovingFilter> kept = new ArrayList<>();
+        int weight = 0;
+        for (MovingFilter filter : filters) {
+            int more = Growth.weight(filter.predicate());
+            if (weight + more <= MAX_WEIGHT_FROM_READERS) {
+                kept.add(filter);
+                weight += more;
+            }
+        }
+        return kept;
     }
 
     Rel push(Rel rel, List<MovingFilter> filters) {

@@ -1,14 +1,15 @@
 package reckon.planner.rewrite;
 
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -23,11 +24,15 @@ final class NumberTrail {
     /**
      * One way by which numbers arrive.
      *
-     * @param tag names the numbers that the row carries, with {@link #BETWEEN_TAGS} between them, or is NULL
-     * @param showing the columns that were computed from the number
+     * @param tag the numbers that the row shows, each with its series and with {@link #BETWEEN_TAGS} between them, or NULL
+     * @param showing the columns that each show all of those
      * @param complete whether no numbered row can have been lost on the way
      */
     record Path(Column tag, List<Column> showing, boolean complete) {
+        ShownNumbers shown() {
+            return new ShownNumbers(tag, showing);
+        }
+
         Path lossy() {
             return new Path(tag, showing, false);
         }
@@ -37,7 +42,8 @@ final class NumberTrail {
     record Tagged(Rel rel, List<Path> paths) {}
 
     static final Expr BETWEEN_TAGS = new Expr.Literal(Type.VARCHAR, ",");
-    private static final Expr NO_TAG = new Expr.Literal(Type.VARCHAR, null);
+    /** Joins can double the ways at each step. To forget one can fail a sound run, but cannot hide a gap. */
+    private static final int MOST_PATHS = 32;
     /** These show every value that they are given. */
     private static final Set<String> COLLECTING = Set.of("list", "array_agg", "string_agg", "listagg", "group_concat");
 
@@ -61,7 +67,7 @@ final class NumberTrail {
             Expr name = Expr.call(
                     "concat",
                     Type.VARCHAR,
-                    numbering.ordinal().ref(),
+                    numbering.result().ref(),
                     new Expr.Literal(Type.VARCHAR, " "),
                     Expr.call("hex", Type.VARCHAR, numbering.series().ref()));
             Column tag = columns.create("number_tag", Type.VARCHAR);
@@ -114,34 +120,31 @@ final class NumberTrail {
         return new Tagged(new Rel.Read(read.step(), names, origins), paths);
     }
 
-    /** A number that shows only through CASE is lost in the rows where that gives NULL. */
+    /** A formula that shows the number only in some rows starts a way of its own. */
     private Tagged project(Rel.Project project, List<Path> arriving) {
         List<Assignment> tags = new ArrayList<>();
         List<Path> paths = new ArrayList<>();
-        for (Path path : through(project.assignments(), arriving)) {
-            List<Expr> values = project.assignments().stream()
-                    .filter(assignment -> path.showing().contains(assignment.column()))
-                    .map(Assignment::value)
-                    .toList();
-            if (values.stream().allMatch(NumberTrail::hasCase)) {
-                Expr hidden =
-                        Expr.and(values.stream().<Expr>map(Expr.IsNull::new).toList());
-                Column tag = columns.copy(path.tag());
-                tags.add(new Assignment(
-                        tag,
-                        new Expr.Case(
-                                List.of(hidden), List.of(NO_TAG), path.tag().ref())));
-                paths.add(new Path(tag, path.showing(), false));
-            } else {
-                tags.add(Assignment.keep(path.tag()));
-                paths.add(path);
-            }
+        for (Path path : fewest(arriving)) {
+            Map<Expr, List<Column>> byTag = new LinkedHashMap<>();
+            project.assignments()
+                    .forEach(assignment -> byTag.computeIfAbsent(
+                                    path.shown().in(assignment.value()), _ -> new ArrayList<>())
+                            .add(assignment.column()));
+            byTag.remove(ShownNumbers.NONE);
+            byTag.forEach((tag, showing) -> {
+                boolean always = tag.equals(path.tag().ref());
+                tags.add(new Assignment(always ? path.tag() : columns.copy(path.tag()), tag));
+                paths.add(new Path(tags.getLast().column(), showing, always && path.complete()));
+            });
         }
         return new Tagged(new Rel.Project(project.input(), Lists.join(project.assignments(), tags)), paths);
     }
 
-    private static boolean hasCase(Expr value) {
-        return value instanceof Expr.Case || value.operands().stream().anyMatch(NumberTrail::hasCase);
+    private static List<Path> fewest(List<Path> paths) {
+        return paths.stream()
+                .sorted(Comparator.comparing(path -> !path.complete()))
+                .limit(MOST_PATHS)
+                .toList();
     }
 
     private static Tagged join(Rel.Join join, List<Path> left, List<Path> right) {
@@ -155,85 +158,89 @@ final class NumberTrail {
         return new Tagged(join, paths);
     }
 
-    /** A list shows all of a group's numbers. A key, or a call such as max, shows one, and the others count as lost. */
+    /** A list shows all of a group's numbers. A key, or a call such as max, shows at most one, and the others count as lost. */
     private Tagged aggregate(Rel.Aggregate aggregate, List<Path> arriving) {
-        List<Assignment> flows =
-                new ArrayList<>(aggregate.keys().stream().map(Assignment::keep).toList());
-        for (AggregateCall call : aggregate.calls()) {
-            call.arguments().forEach(argument -> flows.add(new Assignment(call.result(), argument)));
-        }
+        List<Assignment> before = new ArrayList<>();
         List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
-        List<Assignment> filters = new ArrayList<>();
+        List<Assignment> after = new ArrayList<>();
         List<Path> paths = new ArrayList<>();
-        for (Path path : arriving) {
-            Column tag = columns.copy(path.tag());
-            Optional<AggregateCall> list = aggregate.calls().stream()
-                    .filter(call -> COLLECTING.contains(call.function())
-                            && !Collections.disjoint(call.arguments().getFirst().reads(), path.showing()))
-                    .findFirst();
-            if (list.isPresent()) {
-                Expr filter = list.get().filter();
-                List<Expr> arguments = List.of(path.tag().ref(), BETWEEN_TAGS);
-                calls.add(new AggregateCall(tag, "string_agg", arguments, false, filter, List.of()));
-                paths.add(new Path(
-                        tag, List.of(list.get().result()), path.complete() && filter.equals(Expr.Literal.TRUE)));
-                tag = columns.copy(tag);
+        for (Path path : fewest(arriving)) {
+            List<Column> keys = Lists.filter(aggregate.keys(), path.showing()::contains);
+            if (!keys.isEmpty()) {
+                calls.add(AggregateCall.of(
+                        columns.copy(path.tag()), "min", path.tag().ref()));
+                paths.add(new Path(calls.getLast().result(), keys, false));
             }
-            for (Path shown : through(flows, List.of(path))) {
-                Column counts = columns.create("number_shown", Type.BOOLEAN);
-                filters.add(new Assignment(counts, shows(aggregate, shown)));
-                calls.add(new AggregateCall(tag, "min", List.of(path.tag().ref()), false, counts.ref(), List.of()));
-                paths.add(new Path(tag, shown.showing(), false));
+            for (AggregateCall call : aggregate.calls()) {
+                Expr given = call.arguments().isEmpty()
+                        ? ShownNumbers.NONE
+                        : path.shown().in(call.arguments().getFirst());
+                if (given.equals(ShownNumbers.NONE)) {
+                    continue;
+                }
+                before.add(new Assignment(columns.copy(path.tag()), given));
+                Expr tags = before.getLast().column().ref();
+                Column tag = columns.copy(path.tag());
+                if (COLLECTING.contains(call.function())) {
+                    calls.add(new AggregateCall(
+                            tag, "string_agg", List.of(tags, BETWEEN_TAGS), false, call.filter(), List.of()));
+                    boolean always =
+                            given.equals(path.tag().ref()) && call.filter().equals(Expr.Literal.TRUE);
+                    paths.add(new Path(tag, List.of(call.result()), always && path.complete()));
+                } else {
+                    calls.add(new AggregateCall(tag, "min", List.of(tags), false, call.filter(), List.of()));
+                    after.add(new Assignment(
+                            columns.copy(tag), ShownNumbers.inText(call.result().ref(), tag.ref())));
+                    paths.add(new Path(after.getLast().column(), List.of(call.result()), false));
+                }
             }
         }
-        Rel input = Rel.Project.extend(aggregate.input(), filters);
-        return new Tagged(new Rel.Aggregate(input, aggregate.keys(), calls), paths);
+        Rel groups = new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls);
+        return new Tagged(Rel.Project.extend(groups, after), paths);
     }
 
-    /** Whether a row's number reaches a key, or passes the FILTER of a call that shows it. */
-    private static Expr shows(Rel.Aggregate aggregate, Path path) {
-        return Collections.disjoint(aggregate.keys(), path.showing())
-                ? Expr.or(aggregate.calls().stream()
-                        .filter(call -> path.showing().contains(call.result()))
-                        .map(AggregateCall::filter)
-                        .toList())
-                : Expr.Literal.TRUE;
-    }
-
+    /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
     private Tagged union(Rel.Union union, List<Rel> originals, List<Tagged> branches) {
-        List<Path> arriving = new ArrayList<>();
-        for (int i = 0; i < branches.size(); i++) {
-            arriving.addAll(through(
-                    Rels.assignments(union, originals.get(i)), branches.get(i).paths()));
+        List<List<Path>> arriving = IntStream.range(0, branches.size())
+                .mapToObj(i -> fewest(through(
+                        Rels.assignments(union, originals.get(i)),
+                        branches.get(i).paths())))
+                .toList();
+        List<Path> paths = new ArrayList<>();
+        List<Map<Integer, Column>> tagsByBranch = new ArrayList<>();
+        for (List<Path> ofBranch : arriving) {
+            Map<Integer, Column> tags = new HashMap<>();
+            for (Path path : ofBranch) {
+                int place = IntStream.range(0, paths.size())
+                        .filter(i -> !tags.containsKey(i)
+                                && paths.get(i).showing().equals(path.showing())
+                                && paths.get(i).complete() == path.complete())
+                        .findFirst()
+                        .orElse(paths.size());
+                if (place == paths.size()) {
+                    paths.add(new Path(columns.copy(path.tag()), path.showing(), path.complete()));
+                }
+                tags.put(place, path.tag());
+            }
+            tagsByBranch.add(tags);
         }
         List<Rel> padded = new ArrayList<>();
         for (int i = 0; i < branches.size(); i++) {
-            Rel branch = branches.get(i).rel();
-            List<Assignment> tags = arriving.stream()
-                    .map(path -> branch.columns().contains(path.tag())
-                            ? Assignment.keep(path.tag())
-                            : new Assignment(columns.copy(path.tag()), NO_TAG))
-                    .toList();
-            padded.add(new Rel.Project(
-                    branch,
-                    Lists.join(
-                            originals.get(i).columns().stream()
-                                    .map(Assignment::keep)
-                                    .toList(),
-                            tags)));
+            List<Assignment> assignments =
+                    new ArrayList<>(Lists.map(originals.get(i).columns(), Assignment::keep));
+            for (int place = 0; place < paths.size(); place++) {
+                Column tag = tagsByBranch.get(i).get(place);
+                assignments.add(
+                        tag == null
+                                ? new Assignment(columns.copy(paths.get(place).tag()), ShownNumbers.NONE)
+                                : Assignment.keep(tag));
+            }
+            padded.add(new Rel.Project(branches.get(i).rel(), assignments));
         }
-        List<Path> paths = arriving.stream()
-                .map(path -> new Path(columns.copy(path.tag()), path.showing(), path.complete()))
-                .toList();
-        return new Tagged(
-                new Rel.Union(
-                        padded,
-                        Lists.join(
-                                union.columns(), paths.stream().map(Path::tag).toList())),
-                paths);
+        return new Tagged(new Rel.Union(padded, Lists.join(union.columns(), Lists.map(paths, Path::tag))), paths);
     }
 
-    /** A path ends where no column shows its number any more. */
+    /** Through renames. A path ends where no column shows its number any more. */
     private static List<Path> through(List<Assignment> assignments, List<Path> paths) {
         return paths.stream()
                 .map(path -> new Path(

@@ -15,6 +15,9 @@ import reckon.planner.Rule;
  * view's rows until the last reader wants them. Each scan then has its reader's columns, filters and sieves.
  */
 final class RescanViews {
+    /** In a chain of views that are each read twice, the copies double at every view. */
+    private static final int MOST_COPIED_OPERATORS = 50;
+
     private RescanViews() {}
 
     static Pipeline apply(Pipeline pipeline, Context context) {
@@ -30,6 +33,10 @@ final class RescanViews {
                             : rel);
             if (step.role() == Pipeline.Role.VIEW
                     && Sieves.isRescannable(body)
+                    && body.operators().count()
+                            <= Math.max(
+                                    MOST_COPIED_OPERATORS,
+                                    step.body().operators().count())
                     && pays(step.name(), body, pipeline, prices)) {
                 site.applied(
                         Rule.INLINE_VIEWS,

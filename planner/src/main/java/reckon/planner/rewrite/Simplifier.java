@@ -24,10 +24,11 @@ final class Simplifier {
 
     static Expr simplify(Expr original) {
         // Two equal calls of random() are different values.
-        if (original.makesChoice()) {
-            return original;
-        }
-        Expr expr = original.mapOperands(Simplifier::simplify);
+        return original.makesChoice() ? original : simplifyAll(original);
+    }
+
+    private static Expr simplifyAll(Expr original) {
+        Expr expr = original.mapOperands(Simplifier::simplifyAll);
         return switch (expr) {
             case Expr.And and -> and(and.terms());
             case Expr.Or or -> or(or.terms());

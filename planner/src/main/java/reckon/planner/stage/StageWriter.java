@@ -20,10 +20,13 @@ import reckon.plan.Split;
 import reckon.plan.Stage;
 
 /**
- * Writes groups of nodes as stages and edges. A node becomes a step if its rows are sent, written or read twice; all
- * others are nested in their reader.
+ * Writes groups of nodes as stages and edges. A node becomes a step if its rows are sent, written or read twice, or
+ * if it ends a long chain; all others are nested in their reader.
  */
 final class StageWriter {
+    /** Workers recurse over a step, and DuckDB over its SQL. */
+    private static final int DEEPEST_STEP = 50;
+
     private record Link(Node sender, Node receiver) {}
 
     private final Graph graph;
@@ -65,9 +68,17 @@ final class StageWriter {
         int firstEdge = links.size();
         List<Stage.Step> steps = new ArrayList<>();
         Set<String> names = new HashSet<>();
+        Map<Node, Integer> depths = new HashMap<>();
         for (Node node : nodes) {
             List<Stage.Sink> sinks = sinks(node);
-            if (!sinks.isEmpty() || isReadTwice(node)) {
+            int depth = 1
+                    + node.inputs().stream()
+                            .mapToInt(input -> depths.getOrDefault(input, 0))
+                            .max()
+                            .orElse(0);
+            if (sinks.isEmpty() && !isReadTwice(node) && depth < DEEPEST_STEP) {
+                depths.put(node, depth);
+            } else {
                 String name = node.purpose().step();
                 for (int repeat = 2; !names.add(name); repeat++) {
                     name = node.purpose().step() + " (" + repeat + ")";

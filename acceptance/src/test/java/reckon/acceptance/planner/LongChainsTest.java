@@ -1,0 +1,97 @@
+package reckon.acceptance.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.plan.PlanningThread;
+import reckon.planner.Planner;
+
+/** Anything that doubled at each view would not end here. */
+@Timeout(value = 3, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LongChainsTest {
+    private static final String START = "CREATE VIEW s0 AS FROM 't/*.parquet';\n";
+    private static final int VIEWS = 60;
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("t", 2, "SELECT i AS id, i % 100 AS a, i % 97 AS v FROM range(200) rows(i)");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    private static String pipeline(Chain chain, int views) {
+        return START + chain.views(views) + "CREATE TABLE o AS SELECT v, sum(id) FROM s" + views
+                + " WHERE v > 3 GROUP BY v";
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aChainGivesTheRowsOfTheReference(Chain chain) {
+        engine.check(pipeline(chain, VIEWS), InProcess.OPTIONS);
+    }
+
+    @Test
+    void aChainOfCtesIsPlannedAlike() {
+        String query = Chain.CASES.ctes(VIEWS) + "SELECT v, sum(id) FROM s" + VIEWS + " WHERE v > 3 GROUP BY v";
+        engine.assertSameRows(
+                engine.check(pipeline(Chain.CASES, VIEWS), InProcess.OPTIONS),
+                engine.run(START + "CREATE TABLE o AS " + query, InProcess.OPTIONS));
+    }
+
+    @Test
+    void numbersAreFollowedThroughUnionsOfUnions() {
+        engine.check(
+                "CREATE VIEW s0 AS SELECT next_number('A', id + 1) AS id, a, v FROM 't/*.parquet';\n"
+                        + Chain.SPLITS.views(30) + "CREATE TABLE o AS FROM s30",
+                InProcess.OPTIONS);
+    }
+
+    @Test
+    void asManyStatementsAsTheLimitAllowsRun() {
+        String sql = START + Chain.MIXED.views(1998) + "CREATE TABLE o AS SELECT count(DISTINCT id) FROM s1998";
+        Path output = engine.run(sql, InProcess.OPTIONS).output();
+        assertThat(RunningCluster.rows("FROM '" + output + "/o/*.parquet'")).containsExactly("200");
+    }
+
+    @Test
+    void planningEndsOnceNobodyWaitsForIt() {
+        AtomicBoolean started = new AtomicBoolean();
+        CompletableFuture<Throwable> end = new CompletableFuture<>();
+        engine.bound(pipeline(Chain.MIXED, VIEWS), (pipeline, statistics) -> {
+            Runnable planForEver = () -> {
+                while (true) {
+                    started.set(true);
+                    Planner.plan(pipeline, statistics, InProcess.OPTIONS);
+                }
+            };
+            assertThatThrownBy(() -> PlanningThread.call(
+                            () -> CompletableFuture.runAsync(planForEver, Runnable::run)
+                                    .exceptionally(failure -> {
+                                        end.complete(failure);
+                                        return null;
+                                    }),
+                            () -> assertThat(started).as("too late").isFalse()))
+                    .hasMessageContaining("too late");
+            return assertThat(end.join()).hasCauseInstanceOf(CancellationException.class);
+        });
+    }
+}

@@ -1,0 +1,59 @@
+package reckon.plan;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+
+/** Where pipelines are bound and planned: on a stack deep enough for the largest, and only while someone waits. */
+public final class PlanningThread {
+    /** Only the part in use takes memory. DuckDB recurses on it too, and an overflow there ends the process. */
+    private static final long STACK_BYTES = 1L << 30;
+
+    private static final long WATCH_MILLIS = 50;
+    private static final ScopedValue<AtomicBoolean> ABANDONED = ScopedValue.newInstance();
+
+    private PlanningThread() {}
+
+    /** Does the work to its end, on this thread if it is such a one. */
+    public static <T> T call(Supplier<T> work) {
+        return ABANDONED.isBound() ? work.get() : call(work, () -> {});
+    }
+
+    /**
+     * @param work must close what it uses, since it may outlive this call
+     * @param watch runs on the caller's thread while it waits. What it throws ends the call at once, and the work at
+     *     its next {@link #checkpoint}.
+     */
+    public static <T> T call(Supplier<T> work, Runnable watch) {
+        AtomicBoolean abandoned = new AtomicBoolean();
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(
+                () -> ScopedValue.where(ABANDONED, abandoned).call(work::get),
+                task -> Thread.ofPlatform()
+                        .name("planning")
+                        .daemon()
+                        .stackSize(STACK_BYTES)
+                        .start(task));
+        try {
+            while (!result.thenApply(_ -> true)
+                    .completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS)
+                    .join()) {
+                watch.run();
+            }
+            return result.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        } finally {
+            abandoned.set(true);
+        }
+    }
+
+    /** Ends work that nobody waits for. Every walk over a plan passes here; on other threads it does nothing. */
+    public static void checkpoint() {
+        if (ABANDONED.isBound() && ABANDONED.get().get()) {
+            throw new CancellationException("planning was abandoned");
+        }
+    }
+}
