@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.Installation;
+import reckon.warehouse.Records;
 import tools.jackson.databind.JsonNode;
 
 /** The example from generated input to published invoices, on real processes. */
@@ -150,7 +151,9 @@ class SettlementTest {
             return Set.of();
         }
         try (Stream<Path> files = Files.walk(warehouse)) {
-            return files.filter(Files::isRegularFile).collect(Collectors.toSet());
+            return files.filter(file -> !file.startsWith(warehouse.resolve(Records.FOLDER)))
+                    .filter(Files::isRegularFile)
+                    .collect(Collectors.toSet());
         }
     }
 }
