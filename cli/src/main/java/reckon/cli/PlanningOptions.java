@@ -12,10 +12,12 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.api.PipelineRequest;
 import reckon.coordinator.Planning;
+import reckon.coordinator.PublishedView;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.local.LocalCluster;
 import reckon.planner.PlanOptions;
+import reckon.warehouse.Warehouse;
 
 /** What `run` and `explain` have in common. */
 final class PlanningOptions {
@@ -76,9 +78,10 @@ final class PlanningOptions {
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
         PipelineRequest request = request(null, null, false);
         try (LocalSite site = new LocalSite()) {
-            Catalog catalog =
-                    Catalog.shared(site, request.input(), LocalCluster.ofUser().warehouse());
-            return Planning.with(request, Instant.now(), catalog, site, cluster, work);
+            String warehouse = LocalCluster.ofUser().warehouse();
+            Catalog catalog = Catalog.shared(site, request.input(), warehouse);
+            PublishedView published = PublishedView.of(Warehouse.open(warehouse), replaces);
+            return Planning.with(request, Instant.now(), catalog, site, published, cluster, work);
         }
     }
 

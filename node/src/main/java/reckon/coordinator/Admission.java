@@ -19,6 +19,7 @@ import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.night.Night;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a request into a run in the ledger, or into a refusal there, for one term. Its methods block. */
 final class Admission {
@@ -82,6 +83,7 @@ final class Admission {
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
                     .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, LedgerState.CANCELLED));
             tickets.remove(ticket);
+            PublishedView.requireWhole(services, admitted.run());
             return admitted.attached()
                     ? ticket.laps.time(
                             "comparing",
@@ -111,11 +113,36 @@ final class Admission {
         return prepare(submission, laps).admit();
     }
 
+    ObjectNode explain(PipelineRequest request) {
+        PublishedView view = new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
+        return services.planning().with(request, Instant.now(), view, scheduler, new Laps(), Planning::explain);
+    }
+
+    /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */
     private Prepared prepare(Submission submission, Laps laps) {
+        while (true) {
+            PublishedRuns published = visibleRuns();
+            try {
+                return prepare(submission, published, laps);
+            } catch (ReckonException e) {
+                if (retired(visibleRuns()) == retired(published)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static long retired(PublishedRuns published) {
+        return published.all().stream()
+                .filter(run -> run.retention() != Retention.KEPT)
+                .count();
+    }
+
+    private Prepared prepare(Submission submission, PublishedRuns published, Laps laps) {
         PipelineRequest request = submission.request();
-        PublishedRuns published = visibleRuns();
+        PublishedView view = new PublishedView(published, services.warehouse(), submission.key(), request.replaces());
         Billing billing = services.planning()
-                .with(request, submission.time(), scheduler, laps, planning -> new Billing(request, planning));
+                .with(request, submission.time(), view, scheduler, laps, planning -> new Billing(request, planning));
         InputFiles input = services.planning().inputOf(request, scheduler);
         laps.time(
                 "writers",

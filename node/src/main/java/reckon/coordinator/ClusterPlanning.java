@@ -42,7 +42,13 @@ final class ClusterPlanning {
         this.warehouse = warehouse;
     }
 
-    <T> T with(PipelineRequest request, Instant now, SchedulerHost scheduler, Laps laps, Function<Planning, T> work) {
+    <T> T with(
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            SchedulerHost scheduler,
+            Laps laps,
+            Function<Planning, T> work) {
         if (request.inputOnWorkers()
                 && request.expectFiles() == null
                 && request.expect().isEmpty()) {
@@ -75,7 +81,7 @@ final class ClusterPlanning {
                             request.input(),
                             warehouse)
                     : Catalog.shared(shared, request.input(), warehouse);
-            return Planning.with(request, now, catalog, inputOf(request, scheduler), cluster, laps, work);
+            return Planning.with(request, now, catalog, inputOf(request, scheduler), published, cluster, laps, work);
         } finally {
             turns.release();
         }

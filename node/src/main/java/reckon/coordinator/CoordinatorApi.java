@@ -25,6 +25,7 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.TaskReport;
 import reckon.protocol.WorkerInfo;
 import reckon.raft.Standing;
@@ -40,9 +41,14 @@ record CoordinatorApi(
         CoordinatorConfig config, Services services, Supplier<Leadership> leadership, BooleanSupplier warmingUp) {
     private static final int LISTED_RUNS = 1000;
 
+    /** A client then asks again. */
+    private static final Duration LONGEST_RETIREMENT = Duration.ofMinutes(30);
+
     private record Output(String key, String output, SortedMap<String, List<String>> tables) {}
 
     private record SeriesStart(@Nullable Long last) {}
+
+    private record Retirement(boolean forget) {}
 
     List<Route> routes() {
         return List.of(
@@ -50,19 +56,15 @@ record CoordinatorApi(
                 Route.get("/v1/status", _ -> Optional.of(status(leadership.get()))),
                 Route.post(
                         "/v1/explain",
-                        request -> Optional.of(services.planning()
-                                .with(
-                                        request.bodyAs(PipelineRequest.class),
-                                        Instant.now(),
-                                        leadership.get().scheduler(),
-                                        new Laps(),
-                                        Planning::explain))),
+                        request -> Optional.of(
+                                leadership.get().admission().explain(request.bodyAs(PipelineRequest.class)))),
                 Route.post("/v1/runs", request -> Optional.of(submit(leadership.get(), request))),
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/metrics", _ -> Optional.of(metrics())),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
+                Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
                 Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))));
     }
 
@@ -192,10 +194,11 @@ record CoordinatorApi(
     private Optional<Output> output(String key) {
         // A ledger that is behind its warehouse would deny runs that are published.
         leadership.get().publisher().requireInStep();
-        return services.majority()
+        Optional<Run> run = services.majority()
                 .readFresh(view -> view.run(key))
-                .filter(run -> run.state().isCommitted())
-                .flatMap(_ -> services.warehouse().find(key))
+                .filter(found -> found.state().isCommitted() && found.retention() == Retention.KEPT);
+        run.ifPresent(found -> PublishedView.requireWhole(services, found));
+        return run.flatMap(_ -> services.warehouse().find(key))
                 .map(published -> new Output(
                         key,
                         published.location(),
@@ -214,6 +217,22 @@ record CoordinatorApi(
                 majority::apply,
                 () -> majority.read(view -> waiting.isPresent() ? view.unfailedRun(key) : view.run(key)));
         return run.map(leader.views()::status).or(() -> waiting.map(RunViews::cancelled));
+    }
+
+    /** Answers when the files are gone, and the warehouse has the record. */
+    private Optional<RunStatus> retire(Leadership leader, Request request) {
+        boolean forget =
+                !request.body().isBlank() && request.bodyAs(Retirement.class).forget();
+        leader.publisher().requireInStep();
+        Majority majority = services.majority();
+        majority.require(new Command.Retire(request.argument(), forget));
+        Supplier<Optional<Run>> retired = () -> majority.read(view -> view.run(request.argument()))
+                .filter(run -> run.retention() != Retention.RETIRING);
+        var _ = services.changes()
+                .await(
+                        LONGEST_RETIREMENT,
+                        () -> leader.publisher().isClosed() || retired.get().isPresent());
+        return Optional.of(leader.views().status(retired.get().orElseThrow(majority::notLeader)));
     }
 
     private Map<String, Long> startSeries(Leadership leader, Request request) {

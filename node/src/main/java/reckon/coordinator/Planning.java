@@ -33,6 +33,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             Instant now,
             Catalog catalog,
             InputSite site,
+            PublishedView published,
             PlanOptions.Cluster cluster,
             Function<Planning, T> work) {
         return with(
@@ -40,6 +41,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 now,
                 catalog,
                 new InputFiles(request.input(), site, new TreeMap<>()),
+                published,
                 cluster,
                 new Laps(),
                 work);
@@ -50,14 +52,17 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             Instant now,
             Catalog catalog,
             InputFiles input,
+            PublishedView published,
             PlanOptions.Cluster cluster,
             Laps laps,
             Function<Planning, T> work) {
         try (catalog) {
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
+            catalog.show(published::filesOf);
             Pipeline pipeline = laps.time("binding", () -> bind(request, now, catalog, delivery, laps));
             laps.note(catalog.account());
+            published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
             try (SampledStatistics statistics =

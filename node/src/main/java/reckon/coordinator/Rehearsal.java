@@ -29,6 +29,7 @@ import reckon.planner.PlanOptions;
 import reckon.protocol.Work;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.warehouse.Warehouse;
 
 /** A small made-up pipeline, so that the first real one does not pay for loading and compiling the planner. */
 public final class Rehearsal {
@@ -94,7 +95,13 @@ public final class Rehearsal {
             PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Supplier<Catalog> catalog) {
         for (int i = 0; i < PLANS; i++) {
             Billing billing = Planning.with(
-                    request, Instant.now(), catalog.get(), site, cluster, planning -> new Billing(request, planning));
+                    request,
+                    Instant.now(),
+                    catalog.get(),
+                    site,
+                    PublishedView.of(Warehouse.open(request.input()), null),
+                    cluster,
+                    planning -> new Billing(request, planning));
             Command.Admit admit = new Submission("", request, Instant.now(), 0)
                     .command(billing, billing.night(UnaryOperator.identity(), ""), new PublishedRuns(List.of()));
             var _ = new Work(

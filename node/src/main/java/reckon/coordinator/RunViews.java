@@ -128,6 +128,14 @@ record RunViews(
                 .orElse(stored);
     }
 
+    private String retirementOf(Run run) {
+        return services.majority().read(view -> Retiring.readersOf(run, view)).stream()
+                .findFirst()
+                .map(reader -> "run '" + reader.key() + "', which is reading its files")
+                .or(publisher::obstacle)
+                .orElse("the warehouse to delete its files");
+    }
+
     private @Nullable String waitingFor(Run run, Run.State state, Optional<SchedulerHost.Progress> progress) {
         return switch (state) {
             case QUEUED ->
@@ -137,7 +145,8 @@ record RunViews(
                         .or(publisher::obstacle)
                         .orElse("the scheduler");
             case COMMITTED -> publisher.obstacle().orElse("the warehouse");
-            case PUBLISHED, FAILED -> null;
+            case PUBLISHED -> run.retention() == Retention.RETIRING ? retirementOf(run) : null;
+            case FAILED -> null;
         };
     }
 }

@@ -1,16 +1,12 @@
 package reckon.input;
 
-import static reckon.plan.ReckonException.Kind.DATA;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
-import reckon.warehouse.Warehouse;
 
 /** The objects under a prefix, each pinned by its ETag. */
 final class BucketStore implements Store {
@@ -21,7 +17,7 @@ final class BucketStore implements Store {
     private final S3Address root;
     private final boolean published;
 
-    /** @param published whether the root is a warehouse, of which only what manifests name is visible */
+    /** @param published whether the root is a warehouse, whose files lie where their manifests say */
     BucketStore(S3Store s3, String root, boolean published) {
         this.s3 = s3;
         this.root = S3Address.parse(root);
@@ -30,10 +26,6 @@ final class BucketStore implements Store {
 
     @Override
     public List<Entry> list(List<Glob> globs) {
-        return published ? listPublished(globs) : listObjects(globs);
-    }
-
-    private List<Entry> listObjects(List<Glob> globs) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
             SortedMap<String, Entry> near = objects(glob.prefix());
@@ -63,21 +55,6 @@ final class BucketStore implements Store {
                 .toList();
     }
 
-    private List<Entry> listPublished(List<Glob> globs) {
-        var files = Warehouse.open(root.toString(), s3).files().entrySet().stream()
-                .filter(file -> globs.stream().anyMatch(glob -> glob.matches(file.getKey())))
-                .toList();
-        return Parallel.map(files, parallelism(), file -> {
-            S3Address address = S3Address.parse(file.getValue().location());
-            return s3.list(address.bucket(), address.key()).stream()
-                    .filter(object -> object.address().equals(address))
-                    .map(object ->
-                            new Entry(file.getKey(), object.bytes(), 0, address + AFTER_ADDRESS + object.version()))
-                    .findFirst()
-                    .orElseThrow(() -> new ReckonException(DATA, "The published file " + address + " is missing."));
-        });
-    }
-
     @Override
     public Optional<Entry> find(String path) {
         S3Address address = root.resolve(path);
@@ -90,6 +67,13 @@ final class BucketStore implements Store {
     @Override
     public String stamp(Entry entry) {
         return entry.version();
+    }
+
+    @Override
+    public Optional<Entry> find(PublishedFile file) {
+        S3Address address = S3Address.parse(file.written().location());
+        return s3.head(address)
+                .map(object -> new Entry(file.path(), object.bytes(), 0, address + AFTER_ADDRESS + object.version()));
     }
 
     @Override

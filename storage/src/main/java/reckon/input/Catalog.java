@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
@@ -31,6 +32,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final List<Path> samples = new ArrayList<>();
+    private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
         this.machines = machines;
@@ -60,6 +62,11 @@ public final class Catalog implements AutoCloseable {
             throw new ReckonException(ReckonException.Kind.TRANSIENT, "No machine is up that could hold the input.");
         }
         return new Catalog(new Machines(machines, expectedFiles), shared, input, warehouse);
+    }
+
+    /** Says which files each source under {@code published/} has. The warehouse is never listed. */
+    public synchronized void show(Function<SourceSpec, List<PublishedFile>> files) {
+        published = files;
     }
 
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
@@ -110,12 +117,19 @@ public final class Catalog implements AutoCloseable {
 
     private Source admit(SourceSpec spec) {
         ReadOptions options = new ReadOptions(spec, database);
-        List<Glob> globs = Glob.allOf(spec);
-        SurveyRequest request = new SurveyRequest(rootOf(spec), spec);
+        List<PublishedFile> named = spec.published()
+                ? published.apply(spec).stream()
+                        .sorted(Comparator.comparing(PublishedFile::path))
+                        .toList()
+                : List.of();
+        SurveyRequest request =
+                new SurveyRequest(rootOf(spec), spec, named.stream().distinct().toList());
         SortedMap<String, Survey> byMachine = isOnMachines(spec) ? surveysOf(request) : new TreeMap<>();
         List<String> holders = List.copyOf(byMachine.keySet());
         List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
-        List<AgreedFile> files = matches(globs, AgreedFile.of(surveys, holders), spec);
+        List<AgreedFile> found = AgreedFile.of(surveys, holders);
+        List<AgreedFile> files =
+                spec.published() ? PublishedFile.among(found, named) : matches(Glob.allOf(spec), found);
         if (files.isEmpty()) {
             return new Source(
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
@@ -146,14 +160,14 @@ public final class Catalog implements AutoCloseable {
     }
 
     /** As in DuckDB, a file that two globs match is read twice. */
-    private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> found, SourceSpec spec) {
+    private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> found) {
         List<AgreedFile> files = new ArrayList<>();
         for (Glob glob : globs) {
             List<AgreedFile> matching = found.stream()
                     .filter(file ->
                             globs.size() == 1 || glob.matches(file.file().path()))
                     .toList();
-            if (matching.isEmpty() && !spec.published()) {
+            if (matching.isEmpty()) {
                 String where = machines.count() == 0 ? "" : " on any of the " + machines.count() + " machines";
                 throw new ReckonException(
                         USAGE,

@@ -136,6 +136,18 @@ final class FolderStore implements Store {
     }
 
     @Override
+    public Optional<Entry> find(PublishedFile file) {
+        try {
+            return Optional.of(
+                    entryOf(file.path(), Files.readAttributes(confined(file.path()), BasicFileAttributes.class)));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
     public OpenFile open(Entry entry) {
         try {
             return new FolderFile(confined(entry.path()), entry);

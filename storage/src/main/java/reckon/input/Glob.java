@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
+import reckon.plan.Wildcards;
 
 /**
  * A path under the root with {@code *}, {@code ?}, {@code [..]} and {@code **}, as DuckDB matches them, or a folder. As in
@@ -50,12 +51,11 @@ final class Glob {
         this.text = text;
         this.spec = spec;
         List<String> names = namesOf(text);
-        int plain = (int) names.stream().takeWhile(name -> !hasWildcard(name)).count();
+        int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
         prefix = String.join("/", names.subList(0, plain));
         isPlain = plain == names.size();
         anyDepth = names.contains("**") || isPlain;
-        // A run's key or table may start with _, and all that is published is finished.
-        String visible = spec.published() ? "" : "(?!" + HIDDEN + ")";
+        String visible = "(?!" + HIDDEN + ")";
         String anyFolders = "(?:" + visible + "[^/]*/)*";
         String anyFile = anyFolders + visible + "[^/]+";
         StringBuilder regex = new StringBuilder();
@@ -64,7 +64,7 @@ final class Glob {
             if (names.get(i).equals("**")) {
                 regex.append(last ? anyFile : anyFolders);
             } else {
-                String name = (spellsHidden(names.get(i)) ? "" : visible) + regexOf(names.get(i));
+                String name = (spellsHidden(names.get(i)) ? "" : visible) + Wildcards.regexOf(names.get(i), "[^/]");
                 regex.append(name).append(last ? "" : "/");
                 if ((!last || isPlain) && folders.size() == i) {
                     folders.add(compile(name));
@@ -75,8 +75,7 @@ final class Glob {
             regex.append(names.isEmpty() ? anyFile : "(?:/" + anyFile + ")?");
         }
         files = compile(regex.toString());
-        entersHiddenFolders =
-                spec.published() || names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
+        entersHiddenFolders = names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
     }
 
     private static boolean spellsHidden(String name) {
@@ -93,12 +92,8 @@ final class Glob {
     }
 
     boolean matches(String path) {
-        if (!files.matcher(path).matches()) {
-            return false;
-        }
-        return spec.published()
-                ? !isForeign(path)
-                : !(isForeign(path) && NO_DATA.matcher(path).find());
+        return files.matcher(path).matches()
+                && !(isForeign(path) && NO_DATA.matcher(path).find());
     }
 
     /** Whether a file that this path takes in as a folder has the name of another format. */
@@ -108,7 +103,7 @@ final class Glob {
     }
 
     boolean mayReachTables() {
-        return spec.format() == SourceSpec.Format.PARQUET && !spec.published();
+        return spec.format() == SourceSpec.Format.PARQUET;
     }
 
     SourceSpec.Format format() {
@@ -152,36 +147,6 @@ final class Glob {
         }
         names.removeIf(name -> name.isEmpty() || name.equals("."));
         return names;
-    }
-
-    private static boolean hasWildcard(String name) {
-        return name.contains("*") || name.contains("?") || name.contains("[");
-    }
-
-    private static String regexOf(String name) {
-        StringBuilder regex = new StringBuilder();
-        int at = 0;
-        while (at < name.length()) {
-            int character = name.codePointAt(at);
-            boolean negated = name.startsWith("[!", at);
-            int close = character == '[' ? name.indexOf(']', at + (negated ? 3 : 2)) : -1;
-            if (close > 0) {
-                regex.append(negated ? "[^/" : "[");
-                name.substring(at + (negated ? 2 : 1), close)
-                        .codePoints()
-                        .forEach(member -> regex.append(member == '-' ? "-" : literal(member)));
-                regex.append(']');
-                at = close + 1;
-            } else {
-                regex.append(character == '*' ? "[^/]*" : character == '?' ? "[^/]" : literal(character));
-                at += Character.charCount(character);
-            }
-        }
-        return regex.toString();
-    }
-
-    private static String literal(int character) {
-        return "\\x{" + Integer.toHexString(character) + "}";
     }
 
     private Pattern compile(String regex) {

@@ -14,8 +14,15 @@ public interface InputSite {
     /** Those of the files that it has. */
     List<Inspection.Found> inspect(Inspection inspection);
 
-    /** @param root a folder or an {@code s3://} address */
-    record SurveyRequest(String root, SourceSpec spec) {}
+    /**
+     * @param root a folder or an {@code s3://} address
+     * @param published the files of a source that reads earlier runs, each once and sorted by path
+     */
+    record SurveyRequest(String root, SourceSpec spec, List<PublishedFile> published) {
+        public SurveyRequest(String root, SourceSpec spec) {
+            this(root, spec, List.of());
+        }
+    }
 
     /** @param files sorted by path */
     record Survey(List<SurveyedFile> files, List<Layout> layouts) {}

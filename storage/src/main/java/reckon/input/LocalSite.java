@@ -43,7 +43,8 @@ public final class LocalSite implements InputSite, AutoCloseable {
         List<Glob> globs = Glob.allOf(request.spec());
         List<Store.Entry> entries;
         try {
-            entries = store.list(globs);
+            entries =
+                    request.spec().published() ? PublishedFile.entries(store, request.published()) : store.list(globs);
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), 1, e);
         }

@@ -29,6 +29,9 @@ interface Store {
     /** The identity and times of this copy of a file. While they stand, so does its content. */
     String stamp(Entry entry);
 
+    /** A file of the warehouse that is this root, without a listing. */
+    Optional<Entry> find(PublishedFile file);
+
     /** Throws {@link Failures.Changed}, here or at a read, if the file is no longer the entry's. */
     OpenFile open(Entry entry);
 

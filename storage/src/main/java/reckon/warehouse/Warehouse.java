@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
@@ -81,19 +79,6 @@ public interface Warehouse {
 
     /** Of every run that is visible, retired or void. One that is being deleted can have two. */
     List<Receipt> receipts();
-
-    /** Every visible file, by the path that it has in a folder: {@code run/table/part-00000.parquet}. */
-    default SortedMap<String, OutputFile> files() {
-        SortedMap<String, OutputFile> all = new TreeMap<>();
-        for (Receipt receipt : receipts()) {
-            List<OutputFile> files = find(receipt.key()).map(Published::files).orElse(List.of());
-            List<String> names = Names.ofParts(files);
-            for (int i = 0; i < files.size(); i++) {
-                all.put(Names.encode(receipt.key()) + "/" + names.get(i), files.get(i));
-            }
-        }
-        return all;
-    }
 
     /** Deletes the staged files that no run will ever publish, and never those of an open run. */
     void collect(Function<String, RunFate> fateOfRunId);

@@ -5,27 +5,25 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.plan.Publication;
-import reckon.plan.Receipt;
-import reckon.plan.Retention;
-import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.FaultyProxy;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
-import reckon.warehouse.Warehouse;
 
 class BucketInputTest extends InputFixture {
     private S3Store s3;
     private S3Address root;
+    private List<PublishedFile> published = List.of();
 
     @BeforeEach
     void connect() throws Exception {
@@ -51,29 +49,23 @@ class BucketInputTest extends InputFixture {
     }
 
     @Test
-    void aPublishedSourceHasOnlyTheFilesThatManifestsName() throws Exception {
-        S3Address data = new S3Address(root.bucket(), root.key() + ".data/run-1/lines/");
+    void aPublishedSourceIsReadWithoutAnyListing() throws Exception {
+        S3Address data = new S3Address(root.bucket(), root.key() + ".data/run-1/lines");
         Path file = input.copy("SELECT 7 AS id", "a.parquet");
-        s3.upload(file, new S3Address(data.bucket(), data.key() + "won.parquet"));
-        s3.upload(file, new S3Address(data.bucket(), data.key() + "lost.parquet"));
-        Receipt receipt = new Receipt(
-                "ledger",
-                1,
-                "run-1",
-                "monday",
-                "digest",
-                false,
-                0,
-                new TreeMap<>(),
-                new TreeMap<>(),
-                "{}",
-                RunProfile.UNRECORDED,
-                Retention.KEPT);
-        OutputFile won = new OutputFile("lines", data + "won.parquet", 1, Files.size(file));
-        Warehouse.open(root.toString(), s3).publish(new Publication(receipt, List.of(won)));
-        Source source =
-                pin(new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), new TreeMap<>(), true));
-        assertThat(scan(source)).containsExactly("7");
+        s3.upload(file, data.resolve("won.parquet"));
+        s3.upload(file, data.resolve("lost.parquet"));
+        OutputFile won = new OutputFile("lines", data.resolve("won.parquet").toString(), 1, Files.size(file));
+        published = List.of(new PublishedFile("monday", "monday/lines/part-00000.parquet", won));
+        SourceSpec spec =
+                new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), new TreeMap<>(), true);
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> FaultyProxy.Fault.NONE)) {
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofSeconds(30), proxy.endpoint()));
+            assertThat(scan(pin(spec))).containsExactly("7");
+            assertThat(proxy.requestLines).isNotEmpty().allMatch(line -> line.contains("/won.parquet"));
+
+            s3.delete(data.resolve("won.parquet"));
+            assertFails(DATA, () -> pin(spec), won.location(), "'monday'", "missing");
+        }
     }
 
     private void upload(Path file) throws Exception {
@@ -81,8 +73,9 @@ class BucketInputTest extends InputFixture {
     }
 
     private Source pin(SourceSpec spec) {
-        try (LocalSite site = new LocalSite((address, published) -> new BucketStore(s3, address, published));
+        try (LocalSite site = new LocalSite((address, earlier) -> new BucketStore(s3, address, earlier));
                 Catalog catalog = Catalog.shared(site, root.toString(), root.toString())) {
+            catalog.show(_ -> published);
             Source source = catalog.pin(spec);
             assertThat(catalog.sample(source))
                     .isNotEmpty()

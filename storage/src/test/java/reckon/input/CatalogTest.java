@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.sql.Sql;
 
 class CatalogTest extends InputFixture {
@@ -160,8 +161,21 @@ class CatalogTest extends InputFixture {
         options.put("columns", "{id: 'INTEGER'}");
         assertThat(Input.schema(input.pin(spec))).containsExactly("id INTEGER");
         assertThat(input.scan(input.pin(spec))).isEmpty();
-        input.copy("SELECT 5 AS id", "monday/lines/0.parquet");
-        assertThat(input.scan(input.pin(spec))).containsExactly("5");
+        Path file = input.copy("SELECT 5 AS id", "monday/lines/0.parquet");
+        assertThat(input.scan(input.pin(spec))).isEmpty();
+        assertThat(input.scan(pinPublished(spec, file, 1))).containsExactly("5", "5");
+        assertFails(DATA, () -> pinPublished(spec, file, 2), file.toString(), "'monday'", "published with 2");
+    }
+
+    /** As if two paths matched the file. */
+    private Source pinPublished(SourceSpec spec, Path file, int rows) {
+        var written =
+                new OutputFile("lines", file.toString(), rows, file.toFile().length());
+        PublishedFile named = new PublishedFile("monday", "monday/lines/0.parquet", written);
+        try (Catalog catalog = Catalog.shared(input.site, "", input.root.toString())) {
+            catalog.show(_ -> List.of(named, named));
+            return catalog.pin(spec);
+        }
     }
 
     @ParameterizedTest

@@ -77,14 +77,4 @@ class FoldersTest extends InputFixture {
         assertThat(list(store, Format.PARQUET, "lake/*/*.parquet")).containsExactly("lake/u/b.parquet");
         assertThat(list(store, Format.PARQUET, "lake/t/data/d=1/a.parquet")).hasSize(1);
     }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"*/_lines/*.parquet", "*/*/*.parquet", "."})
-    void nothingThatIsPublishedIsHidden(String text) {
-        Glob glob = Glob.allOf(new SourceSpec(Format.PARQUET, List.of(text), new TreeMap<>(), true))
-                .getFirst();
-        assertThat(glob.matches("_night/_lines/0.parquet")).isTrue();
-        assertThat(glob.mayMatchIn("_night/_lines")).isTrue();
-        assertThat(glob.matches("_night/_run.json")).isFalse();
-    }
 }

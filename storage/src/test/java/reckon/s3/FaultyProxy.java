@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -37,6 +39,7 @@ public final class FaultyProxy implements AutoCloseable {
             + "<Error><Code>SlowDown</Code></Error>";
 
     public final AtomicInteger requests = new AtomicInteger();
+    public final Queue<String> requestLines = new ConcurrentLinkedQueue<>();
     public final AtomicInteger faults = new AtomicInteger();
 
     private final URI store;
@@ -67,6 +70,7 @@ public final class FaultyProxy implements AutoCloseable {
         try (client) {
             InputStream in = new BufferedInputStream(client.getInputStream());
             String head = readHead(in);
+            requestLines.add(head.lines().findFirst().orElseThrow());
             Fault fault = faultOfRequest.apply(requests.getAndIncrement());
             faults.addAndGet(fault == Fault.NONE ? 0 : 1);
             if (head.contains("100-continue")) {

@@ -1,0 +1,176 @@
+package reckon.coordinator;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import reckon.input.PublishedFile;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerState;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.Pipeline;
+import reckon.plan.PublishedPath;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.plan.SourceSpec;
+import reckon.warehouse.Warehouse;
+
+/** What {@code published/} shows to one request: the ledger says which runs, and their manifests which files. */
+public final class PublishedView {
+    private static final int PARALLEL_READS = 16;
+    /** Every table has it, even without rows. */
+    private static final String FIRST_FILE = "part-00000.parquet";
+
+    private final PublishedRuns runs;
+    private final Warehouse warehouse;
+    private final @Nullable String key;
+    private final @Nullable String replaces;
+    private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
+    private final Set<String> fruitful = new HashSet<>();
+
+    /** @param key null if the request has none, as for {@code explain} */
+    PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
+        this.runs = runs;
+        this.warehouse = warehouse;
+        this.key = key;
+        this.replaces = replaces;
+    }
+
+    /** Without a ledger, the warehouse's own records stand in for it. */
+    public static PublishedView of(Warehouse warehouse, @Nullable String replaces) {
+        LedgerState ledger = new LedgerState();
+        var _ = ledger.apply(0, 0, new Command.CatchUp(warehouse.receipts()));
+        return new PublishedView(ledger.view().published(), warehouse, null, replaces);
+    }
+
+    /** As in DuckDB, a file that two paths match is there twice. */
+    public List<PublishedFile> filesOf(SourceSpec spec) {
+        List<PublishedPath> paths =
+                spec.globs().stream().map(PublishedPath::new).toList();
+        runs.all().forEach(run -> refuseIfRetired(run, paths));
+        List<Run> shown = runs.all().stream()
+                .filter(run -> paths.stream().anyMatch(path -> runs.shows(run, path, replaces)))
+                .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::withManifestRead))
+                .toList();
+        List<PublishedFile> files = new ArrayList<>();
+        for (Run run : shown) {
+            for (PublishedFile file : filesOf(run)) {
+                files.addAll(Collections.nCopies(timesMatched(run, file, paths), file));
+            }
+        }
+        return files;
+    }
+
+    private Run withManifestRead(Run run) {
+        var _ = filesOf(run);
+        return run;
+    }
+
+    private List<PublishedFile> filesOf(Run run) {
+        List<PublishedFile> files = filesByKey.get(run.key());
+        if (files == null) {
+            files = filesIn(warehouse, run);
+            filesByKey.put(run.key(), files);
+        }
+        return files;
+    }
+
+    /** Fails, naming what is missing, unless a run that should be in the warehouse is there with all of its files. */
+    static void requireWhole(Services services, Run run) {
+        if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT) {
+            PublishedFile.confirm(services.warehouseAddress(), filesIn(services.warehouse(), run));
+        }
+    }
+
+    private static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
+        Warehouse.Published published = warehouse
+                .find(run.key())
+                .filter(found -> found.receipt().runId().equals(run.id()))
+                .orElseThrow(() -> new ReckonException(
+                        DATA,
+                        "Run '%s' was published, but is missing from %s. %s"
+                                .formatted(
+                                        run.key(), warehouse.locationOf(run.key()), PublishedFile.waysOn(run.key()))));
+        List<String> paths = published.paths();
+        return IntStream.range(0, paths.size())
+                .mapToObj(i -> new PublishedFile(
+                        run.key(), paths.get(i), published.files().get(i)))
+                .toList();
+    }
+
+    /** A replacement that the source reads under its own key does not also stand in for another. */
+    private int timesMatched(Run run, PublishedFile file, List<PublishedPath> paths) {
+        String table = file.written().table();
+        String name = file.path().substring(file.path().lastIndexOf('/') + 1);
+        int times = 0;
+        boolean matched = false;
+        boolean otherCase = false;
+        for (PublishedPath path : paths) {
+            for (String shownAs : path.matchesFile(name) ? runs.keysShowing(run, path, replaces) : List.<String>of()) {
+                if (path.matches(shownAs, table)) {
+                    fruitful.add(path.toString());
+                    matched = true;
+                    times += shownAs.equals(run.key()) ? 1 : 0;
+                }
+                otherCase |= path.matchesButForCase(shownAs, table);
+            }
+        }
+        if (otherCase && !matched) {
+            throw new ReckonException(
+                    USAGE,
+                    "Run '%s' published its table as %s, and paths mind the case of letters. List that spelling too."
+                            .formatted(run.key(), table));
+        }
+        return matched ? Math.max(1, times) : 0;
+    }
+
+    private static void refuseIfRetired(Run run, List<PublishedPath> paths) {
+        if (run.retention() != Retention.KEPT && paths.stream().anyMatch(path -> path.names(run.key()))) {
+            throw new ReckonException(USAGE, "Run '" + run.key() + "' has been retired, so its tables cannot be read.");
+        }
+    }
+
+    /** Before the first night a path matches nothing. So does a misspelt one, for ever, and every row is billed again. */
+    void checkSpelling(Pipeline pipeline) {
+        List<String> tables = pipeline.steps().stream()
+                .filter(step -> step.role() == Pipeline.Role.OUTPUT)
+                .map(Pipeline.Step::name)
+                .toList();
+        for (String glob : Planning.publishedPaths(pipeline.sources())) {
+            PublishedPath path = new PublishedPath(glob);
+            if (fruitful.contains(path.toString())) {
+                continue;
+            }
+            if (!path.matchesFile(FIRST_FILE)) {
+                throw new ReckonException(
+                        USAGE,
+                        "Nothing is published under %s. A table's files are named like %s, so end the path with *.parquet."
+                                .formatted(path, FIRST_FILE));
+            }
+            if (!matchesOwn(path, tables) && runs.all().stream().noneMatch(run -> runs.wouldShow(run, path))) {
+                throw new ReckonException(
+                        USAGE,
+                        ("Nothing is published under %s, and it would not match this run's key and tables either."
+                                        + " Check its spelling.")
+                                .formatted(path));
+            }
+        }
+    }
+
+    /** Whether later runs would find one of the request's own tables under the path. */
+    private boolean matchesOwn(PublishedPath path, List<String> tables) {
+        return key == null
+                || runs.keysOf(key, replaces, path).stream()
+                        .anyMatch(own -> tables.stream().anyMatch(table -> path.matches(own, table)));
+    }
+}
