@@ -25,6 +25,9 @@ class CsvHeadersTest extends InputFixture {
                 "x,y/p,q/~columns={a: 'TEXT', b: 'TEXT'}&header=false&skip=1~p, q",
                 "Depot 7,/a,b/x,y/~columns={a: 'TEXT', b: 'TEXT'}~x, y",
                 "Depot^7/a,b/1,2/3,4/~skip=2~1, 2/3, 4",
+                "sep=;/a;b/x;y/~filename=false~x, y",
+                "\"a, b\",c/x, y/~filename=false~x,  y",
+                "a  | b/x  | \" y\" /~filename=false~x,  y",
                 "a,b/,/ , /\"\",\"\"/,,,/x,y~filename=false~x, y",
                 "id,,/1,x,y/2,p,q/~all_varchar=true~1, x, y/2, p, q",
                 "id,,/x,y,z/~types={id: 'TEXT'}~x, y, z",
@@ -64,6 +67,7 @@ class CsvHeadersTest extends InputFixture {
                 "<html>/<body>Not found/~filename=false~HTML",
                 "Error 503/~filename=false~all that it has",
                 "id,amo~filename=false~cut short",
+                "Error 503/~columns={a: 'INT', b: 'INT'}&store_rejects=true~nor a line of 2 fields",
                 "@/~filename=false~neither a header nor a record",
                 "a,b^1,2^3,4,5^6,7^~filename=false~3,4,5"
             })
@@ -92,6 +96,12 @@ class CsvHeadersTest extends InputFixture {
                 DATA,
                 () -> input.scan(input.pin("*.csv", "columns", "{id: 'TEXT', amount: 'TEXT'}", "null_padding", "true")),
                 "b.csv");
+    }
+
+    @Test
+    void aRecordIsFoundBelowAnyNumberOfBlankLines() throws Exception {
+        assertThat(read("a,b" + "/".repeat(2_000_000) + "x,y", "filename=false"))
+                .containsExactly("x, y");
     }
 
     @Test

@@ -54,7 +54,7 @@ final class CsvFile {
     CsvFile(OpenFile file, String encoding) {
         this.file = file;
         String start = HexFormat.of().formatHex(file.read(0, (int) Math.min(4, file.size())));
-        compression = start.startsWith("1f8b") ? "gzip" : start.matches("28b52ffd|5.2a4d18") ? "zstd" : "";
+        compression = start.startsWith("1f8b") ? "gzip" : start.equals("28b52ffd") ? "zstd" : "";
         if (!compression.isEmpty()) {
             try (Text text = new Text(new StoredBytes(file, new ByteRange(0, file.size()), false), UTF_8)) {
                 byte[] bytes = new byte[MARK_BYTES];

@@ -29,6 +29,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                 CsvDialect dialect = found.get();
                 HeadRecords records = new HeadRecords(head, dialect, dialect.firstRecord());
                 if (records.lines() >= ENOUGH_ROWS || head.isWhole() || bytes >= MAX_HEAD_BYTES) {
+                    checkIsData(head, dialect, records);
                     boolean cut = file.isPlain() && dialect.canBeCut();
                     return new CsvOutline(
                             withDayOrders(dialect, records),
@@ -38,6 +39,17 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
             } else if (bytes >= MAX_HEAD_BYTES) {
                 throw new ReckonException(DATA, "no header or record ends within its first 8 MiB.");
             }
+        }
+    }
+
+    /** Else an error page would be one reject, and its depot would go unbilled. */
+    private static void checkIsData(CsvFile.Head head, CsvDialect dialect, HeadRecords records) {
+        boolean nothingFits =
+                head.isWhole() && dialect.header().isEmpty() && records.rows() == 0 && records.lines() > 0;
+        if (nothingFits && dialect.rules().rejects() != CsvDialect.Rejects.FAIL) {
+            throw new ReckonException(
+                    DATA,
+                    "it has neither a header nor a line of " + dialect.columns().size() + " fields.");
         }
     }
 

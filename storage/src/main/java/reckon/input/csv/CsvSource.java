@@ -104,6 +104,7 @@ public final class CsvSource {
         tables.forEach(missing::retainAll);
         boolean foreign = !tables.isEmpty() && tables.stream().allMatch(table -> Collections.disjoint(table, keys));
         missing.removeAll(keys);
+        missing.removeIf(key -> Layout.keyOf("/" + file.path).contains("/" + key + "="));
         if (!missing.isEmpty() && (foreign || !unionByName)) {
             throw file.failure("lacks the columns " + String.join(", ", missing) + ", and no record follows it");
         }

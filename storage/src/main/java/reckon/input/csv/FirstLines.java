@@ -63,7 +63,7 @@ final class FirstLines {
     }
 
     private int nextLine(int from) {
-        int next = new Splitter(plain).nextLine(text.bytes, from, text.filled);
+        int next = Splitter.nextLine(text.bytes, from, text.filled, plain);
         return next == Splitter.INCOMPLETE ? text.filled : next;
     }
 
@@ -116,9 +116,10 @@ final class FirstLines {
     List<Line> below(Line line) {
         List<Line> lines = new ArrayList<>();
         Optional<Line> next = split(line.next, line.syntax);
-        for (; next.isPresent() && lines.size() < LINES_BELOW; next = split(next.get().next, line.syntax)) {
+        for (int count = 0; count < LINES_BELOW && next.isPresent(); count++) {
             next.filter(other -> other.fault != null || !other.fields.stream().allMatch(String::isBlank))
                     .ifPresent(lines::add);
+            next = split(next.get().next, line.syntax);
         }
         return lines;
     }

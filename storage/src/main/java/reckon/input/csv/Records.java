@@ -60,7 +60,7 @@ final class Records {
 
     private void split(int maxFields) {
         byte[] bytes = text.bytes;
-        for (int work = 0; text.position < text.filled && work < maxFields; work += columns + 1) {
+        for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
             int mark = rows * (columns + 1);
             int next = splitter.split(bytes, from, text.filled, text.isLast(), mark);
@@ -77,6 +77,7 @@ final class Records {
             if (fault == null && isBlank(bytes, from, mark)) {
                 continue;
             }
+            work += columns + 1;
             fault = fault == null ? faultOfFields(bytes, from, mark) : fault;
             if (fault == null) {
                 rows++;

@@ -82,7 +82,7 @@ final class Splitter {
         } else if (fault == null && next == INCOMPLETE && last) {
             fault = "a quote is never closed";
         }
-        return fault == null ? next : nextLine(text, from, to);
+        return fault == null ? next : nextLine(text, from, to, syntax);
     }
 
     private int record(byte[] text, int from, int to, int firstMark) {
@@ -104,7 +104,7 @@ final class Splitter {
                     fields = last - firstMark;
                     return letter == '\n'
                             ? at + 1
-                            : letter == '\r' ? afterReturn(text, at, to) : nextLine(text, at, to);
+                            : letter == '\r' ? afterReturn(text, at, to) : nextLine(text, at, to, syntax);
                 } else if (letter == quote && afterSpaces(text, found[last] + width, at) == at) {
                     nextBlock = afterQuoted(text, at + 1, to);
                     break;
@@ -195,7 +195,7 @@ final class Splitter {
                 : fail("it has a lone carriage return. Give all lines the same ending", to);
     }
 
-    int nextLine(byte[] text, int from, int to) {
+    static int nextLine(byte[] text, int from, int to, Syntax syntax) {
         for (int at = from; at < to; at++) {
             if (text[at] == '\n' || text[at] == syntax.lineEnd()) {
                 return at + 1;

@@ -14,8 +14,9 @@ final class TableStart {
     /** A number, time or truth in any spelling, and so no column's name. */
     private static final Pattern VALUE = Pattern.compile("(?i) *([-+]?[.,]?\\d[-+\\d.,:/ TZ]*|true|false) *");
 
-    private static final Pattern MARKUP = Pattern.compile("\\s*(<[!?]|<\\w+[^,;|\t]*>\\s*(<|$)|\\[?\\{\\s*(\"|$))");
+    private static final Pattern MARKUP = Pattern.compile("\\s*(<[!?]|<\\w[^,;|\t]*>\\s*(<|$)|\\[?\\{\\s*(\"|$))");
     private static final int MAX_TITLE_LINES = 8;
+    private static final int MAX_COLUMNS = 16_384;
 
     private final CsvOptions options;
     private final ColumnNames names;
@@ -76,7 +77,7 @@ final class TableStart {
         }
         Line next = below.get();
         boolean words = next.fields().stream().noneMatch(TableStart::isValue);
-        if (words && names.known(next.fields()) > 0) {
+        if (words && (names.known(next.fields()) > 0 || lines.textOf(last).matches("sep=.\\s*"))) {
             return next;
         }
         boolean padded = first.fields().size() > 1;
@@ -108,6 +109,9 @@ final class TableStart {
         if (line.fault() != null) {
             throw lines.failure(line, "is neither a header nor a record: " + line.fault());
         }
+        if (line.fields().size() > MAX_COLUMNS) {
+            throw lines.failure(line, "has more than " + MAX_COLUMNS + " fields");
+        }
         boolean header =
                 options.header().orElseGet(() -> names.isComplete() ? hasDeclaredNames(line) : looksLikeHeader(line));
         if (header && lines.textOf(line).contains("\ufffd")) {
@@ -131,7 +135,8 @@ final class TableStart {
 
     /** A header with spaces around a name, or a first record with one after every delimiter. */
     private boolean isPadded(Line line, boolean header) {
-        String text = lines.textOf(line);
+        String quote = Pattern.quote(Character.toString(line.syntax().quote()));
+        String text = lines.textOf(line).replaceAll("(?s)" + quote + ".*?" + quote, "quoted");
         String delimiter = line.syntax().delimiter();
         return header
                 ? text.contains(delimiter + " ") || text.contains(" " + delimiter)

@@ -19,8 +19,8 @@ public final class TextType {
     private static final String BARE =
             "regexp_replace(lower(%s), '(\\.\\d*[1-9])0+\\b|\\.0+\\b|[\\s''\"]', '\\1', 'g')";
 
-    private static final Pattern INTERVAL =
-            Pattern.compile("(?=.)(-?\\d+(\\.\\d+)? *\\p{Alpha}+ *)*+(-?\\d+:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?|ago)?");
+    private static final Pattern INTERVAL = Pattern.compile(
+            "(?=.{1,200}$)(-?\\d+(\\.\\d+)? *\\p{Alpha}+ *)*+(-?\\d+:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?|ago)?");
 
     private final Type type;
     private final Spelling spelling;
