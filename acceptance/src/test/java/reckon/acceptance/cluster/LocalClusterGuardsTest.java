@@ -154,12 +154,26 @@ class LocalClusterGuardsTest {
                 .filter(node -> !node.id().equals(leader.path("id").asString()))
                 .forEach(node -> kill(node.process().orElseThrow()));
 
-        List<CompletableFuture<Endpoint.Response>> answers = List.of("?id=" + id, "/detail", "/output", "").stream()
-                .map(route -> CompletableFuture.supplyAsync(
-                        () -> Uncheck.get(() -> endpoint.call("/v1/runs/night" + route, null, Duration.ofMinutes(1))),
-                        Thread::startVirtualThread))
-                .toList();
-        assertThat(answers).extracting(answer -> answer.join().status()).containsOnly(503);
+        Map<String, String> night = Map.of("key", "night", "sql", ONE_ROW, "input", folder.toString());
+        List<CompletableFuture<Integer>> statuses = List.of(
+                ask(endpoint, "runs/night?id=" + id, null),
+                ask(endpoint, "runs/night/detail", null),
+                ask(endpoint, "runs/night/output", null),
+                ask(endpoint, "runs/night", null),
+                ask(endpoint, "runs/unknown/detail", null),
+                ask(endpoint, "status", null),
+                ask(endpoint, "runs", night),
+                ask(endpoint, "explain", night),
+                ask(endpoint, "runs/night/cancel", Map.of()));
+        assertThat(statuses).extracting(CompletableFuture::join).containsOnly(503);
+    }
+
+    /** All at once, since the leader steps down while it tries to answer the first. */
+    private static CompletableFuture<Integer> ask(Endpoint endpoint, String route, Object body) {
+        return CompletableFuture.supplyAsync(
+                () -> Uncheck.get(() -> endpoint.call("/v1/" + route, body, Duration.ofMinutes(1))
+                        .status()),
+                Thread::startVirtualThread);
     }
 
     private static void kill(ProcessHandle process) {
