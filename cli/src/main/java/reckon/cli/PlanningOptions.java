@@ -17,6 +17,7 @@ import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.local.LocalCluster;
 import reckon.planner.PlanOptions;
+import reckon.sql.RejectTable;
 import reckon.warehouse.Warehouse;
 
 /** What `run` and `explain` have in common. */
@@ -68,6 +69,14 @@ final class PlanningOptions {
     boolean allowGaps;
 
     @Option(
+            names = "--max-rejects",
+            paramLabel = "N",
+            description =
+                    "Fail if store_rejects leaves out more than N rows. Default: " + RejectTable.DEFAULT_MAX_ROWS + ".")
+    @Nullable
+    Long maxRejects;
+
+    @Option(
             names = "--replaces",
             paramLabel = "KEY",
             description = "Correct that published run. It and its numbers stay, but published/ shows this run instead.")
@@ -103,6 +112,7 @@ final class PlanningOptions {
                 allowGaps,
                 again,
                 replaces,
-                expect == null ? List.of() : ExpectedList.read(expect));
+                expect == null ? List.of() : ExpectedList.read(expect),
+                maxRejects);
     }
 }

@@ -17,6 +17,7 @@ import reckon.plan.ReckonException;
  * @param failureRate failures in a worker-hour
  * @param replaces the key of the published run that this one corrects
  * @param expect the files that must be there, and no others of their sources
+ * @param maxRejects how many bad rows store_rejects may leave out
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -35,10 +36,14 @@ public record PipelineRequest(
         boolean allowGaps,
         boolean again,
         @Nullable String replaces,
-        List<ExpectedFile> expect) {
+        List<ExpectedFile> expect,
+        @Nullable Long maxRejects) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
+        }
+        if (maxRejects != null && maxRejects < 0) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "--max-rejects cannot be negative");
         }
         file = Objects.requireNonNullElse(file, "pipeline");
         variables = Objects.requireNonNullElseGet(variables, TreeMap::new);

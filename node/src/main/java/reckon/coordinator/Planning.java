@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import reckon.api.ApiJson;
@@ -23,6 +24,7 @@ import reckon.planner.rewrite.ReadFields;
 import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
+import reckon.sql.RejectTable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A request with its SQL bound and its input pinned, ready to be planned. */
@@ -76,7 +78,9 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         try {
             return Binder.bind(
                     request.file(),
-                    request.sql(),
+                    RejectTable.addTo(
+                            request.sql(),
+                            Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS)),
                     new BindSettings(request.variables(), now, request.timeZone()),
                     specs -> laps.time("surveys", () -> {
                         delivery.foresee(specs);
@@ -85,7 +89,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                     spec -> laps.time("pinning", () -> catalog.pin(spec)));
         } catch (ReckonException e) {
             delivery.requireListedFiles();
-            throw e;
+            throw catalog.explain(e, request.sql());
         }
     }
 

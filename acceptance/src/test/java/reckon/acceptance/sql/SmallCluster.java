@@ -84,7 +84,8 @@ final class SmallCluster implements AutoCloseable {
                         false,
                         true,
                         null,
-                        List.of()),
+                        List.of(),
+                        null),
                 _ -> {});
     }
 
