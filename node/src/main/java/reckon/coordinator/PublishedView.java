@@ -146,7 +146,9 @@ public final class PublishedView {
                 .filter(step -> step.role() == Pipeline.Role.OUTPUT)
                 .map(Pipeline.Step::name)
                 .toList();
-        for (String glob : Planning.publishedPaths(pipeline.sources())) {
+        List<String> globs = Planning.publishedPaths(pipeline.sources());
+        checkKey(globs, tables);
+        for (String glob : globs) {
             PublishedPath path = new PublishedPath(glob);
             if (fruitful.contains(path.toString())) {
                 continue;
@@ -157,12 +159,35 @@ public final class PublishedView {
                         "Nothing is published under %s. A table's files are named like %s, so end the path with *.parquet."
                                 .formatted(path, FIRST_FILE));
             }
-            if (!matchesOwn(path, tables) && runs.all().stream().noneMatch(run -> runs.wouldShow(run, path))) {
+            if (!matchesOwn(path, tables)
+                    && runs.all().stream()
+                            .noneMatch(run -> runs.wouldShow(run, path) && !runs.shows(run, path, replaces))) {
                 throw new ReckonException(
                         USAGE,
                         ("Nothing is published under %s, and it would not match this run's key and tables either."
                                         + " Check its spelling.")
                                 .formatted(path));
+            }
+        }
+    }
+
+    /** If earlier nights of this pipeline find each other's tables, later ones must find this one's too. */
+    private void checkKey(List<String> globs, List<String> tables) {
+        List<PublishedPath> paths = globs.stream().map(PublishedPath::new).toList();
+        if (paths.stream().anyMatch(path -> matchesOwn(path, tables))) {
+            return;
+        }
+        for (Run run : runs.all().reversed()) {
+            if (run.profile().reads().equals(globs) && run.profile().tables().equals(tables)) {
+                for (PublishedPath path : paths) {
+                    if (runs.wouldShow(run, path)) {
+                        throw new ReckonException(
+                                USAGE,
+                                ("The key '%s' does not match %s, as '%s' of the same pipeline does, so later nights would"
+                                                + " not see its rows and could bill them again. Use a key that matches, or widen the path.")
+                                        .formatted(key, path, run.key()));
+                    }
+                }
             }
         }
     }

@@ -1,6 +1,7 @@
 package reckon.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.night.Scanned;
 
 /**
@@ -18,8 +19,25 @@ public record TaskReport(
     /** @param digest the sum of a hash of every row, so it does not depend on their order or their pages */
     public record Sent(int edge, long rows, long bytes, long digest) {}
 
-    /** A synced file outside the warehouse, private to its attempt until publication names it. */
-    public record OutputFile(String table, String location, long rows, long bytes) {}
+    /**
+     * A synced file outside the warehouse, private to its attempt until publication names it.
+     *
+     * @param tailChecksum of its last bytes; null in stored format 1
+     */
+    public record OutputFile(
+            String table,
+            String location,
+            long rows,
+            long bytes,
+            @Nullable Long tailChecksum) {
+        public OutputFile(String table, String location, long rows, long bytes) {
+            this(table, location, rows, bytes, null);
+        }
+
+        public OutputFile at(String newLocation) {
+            return new OutputFile(table, newLocation, rows, bytes, tailChecksum);
+        }
+    }
 
     /** The ordinals that one call of next_number met for one series. */
     public record Drawn(int numbering, String series, long count, long lowest, long highest, long digest) {

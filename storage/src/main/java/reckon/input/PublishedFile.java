@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.warehouse.Tail;
 
 /**
  * A file of an earlier run, as that run's manifest describes it.
@@ -24,11 +25,27 @@ public record PublishedFile(String key, String path, OutputFile written) {
 
     /** Fails, naming the file, unless each is there in its size. */
     public static void confirm(String warehouse, List<PublishedFile> files) {
-        var _ = entries(Store.at(warehouse, true), files);
+        Store store = Store.at(warehouse, true);
+        var _ = Parallel.map(files, store.parallelism(), file -> file.entryIn(store));
     }
 
     static List<Store.Entry> entries(Store store, List<PublishedFile> files) {
-        return Parallel.map(files, store.parallelism(), file -> file.entryIn(store));
+        return Parallel.map(files, store.parallelism(), file -> file.withSameTail(store, file.entryIn(store)));
+    }
+
+    private Store.Entry withSameTail(Store store, Store.Entry entry) {
+        Long published = written.tailChecksum();
+        if (published != null && published != Tail.checksumOf(Failures.reading(path, () -> tailOf(store, entry)))) {
+            throw damaged("has changed since it was published");
+        }
+        return entry;
+    }
+
+    private static byte[] tailOf(Store store, Store.Entry entry) {
+        int length = Tail.lengthOf(entry.bytes());
+        try (OpenFile file = store.open(entry)) {
+            return file.read(entry.bytes() - length, length);
+        }
     }
 
     private Store.Entry entryIn(Store store) {

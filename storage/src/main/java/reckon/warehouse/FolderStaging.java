@@ -1,11 +1,9 @@
 package reckon.warehouse;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import reckon.plan.ReckonException;
-import reckon.plan.TaskReport.OutputFile;
 
 /** Attempts write straight into the run's staging folder, which every machine shares. */
 final class FolderStaging implements Staging {
@@ -44,7 +42,7 @@ final class FolderStaging implements Staging {
             disk.sync(folder);
             disk.sync(staging);
             disk.sync(Objects.requireNonNull(staging.getParent()));
-            return new OutputFile(table, path.toString(), rows, Files.size(path));
+            return Tail.describe(path, table, path.toString(), rows);
         });
     }
 }

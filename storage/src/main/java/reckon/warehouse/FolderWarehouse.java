@@ -107,7 +107,7 @@ final class FolderWarehouse implements Warehouse {
                 throw new IOException(source + " no longer has " + file.bytes() + " bytes");
             }
             disk.link(draft.resolve(name), source);
-            linked.add(new OutputFile(file.table(), name, file.rows(), file.bytes()));
+            linked.add(file.at(name));
         }
         Path manifest = draft.resolve(Manifest.FILE_NAME);
         disk.write(manifest, new Manifest(publication.receipt(), linked).bytes());
@@ -197,11 +197,8 @@ final class FolderWarehouse implements Warehouse {
                             folder.toString(),
                             manifest.receipt(),
                             manifest.files().stream()
-                                    .map(file -> new OutputFile(
-                                            file.table(),
-                                            folder.resolve(file.location()).toString(),
-                                            file.rows(),
-                                            file.bytes()))
+                                    .map(file -> file.at(
+                                            folder.resolve(file.location()).toString()))
                                     .toList()));
         } catch (IOException e) {
             throw ReckonException.of("read " + folder, e);

@@ -1,10 +1,8 @@
 package reckon.warehouse;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import reckon.plan.ReckonException;
-import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -21,7 +19,7 @@ record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) impl
         S3Address object = layout.data(runId).resolve(Names.ofTable(table) + "/" + name);
         return new LocalFile(Disk.PLAIN, folder.resolve(name), (path, rows) -> {
             store.upload(path, object);
-            return new OutputFile(table, object.toString(), rows, Files.size(path));
+            return Tail.describe(path, table, object.toString(), rows);
         });
     }
 }

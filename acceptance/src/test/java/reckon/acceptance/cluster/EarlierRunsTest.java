@@ -97,6 +97,7 @@ class EarlierRunsTest {
             assertThat(table(publish(key, unbilled("spelt", "night-*/spelt/*.parquet", night)), "spelt"))
                     .isEqualTo(ids(night - 1, night));
         }
+        assertRefused("nigth-3", unbilled("spelt", "night-*/spelt/*.parquet", 5), "'nigth-3' does not match");
         assertRefused("night-3", unbilled("Spelt", "*/Spelt/*.parquet", 5), "night-1", "case");
     }
 
@@ -113,6 +114,11 @@ class EarlierRunsTest {
 
         Files.write(Files.copy(saved, file), new byte[1], StandardOpenOption.APPEND);
         assertRefused("lost-2", second, file.toString(), "was published with");
+
+        byte[] sameSize = Files.readAllBytes(saved);
+        sameSize[30] ^= 1;
+        Files.write(file, sameSize);
+        assertRefused("lost-2", second, file.toString(), "has changed");
 
         PathUtils.deleteDirectory(run);
         assertRefused("lost-2", second, "'lost-1'", "missing", "retire lost-1 --forget");

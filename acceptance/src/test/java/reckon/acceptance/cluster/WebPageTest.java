@@ -94,6 +94,8 @@ class WebPageTest {
                             "attempts on 2 workers",
                             "Consensus rounds: (1) publish")
                     .doesNotContain("<b>", "cannot speak");
+            cluster.run(KEY, "CREATE TABLE other AS SELECT 1").expect(2);
+            assertThat(render(address, token, "runs")).contains("Refused submissions", "already has a run");
             assertThat(render(address, token, "workers")).containsPattern(victim + "</td><td><span class=\"lost\">");
         }
     }

@@ -1,0 +1,36 @@
+package reckon.warehouse;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import reckon.plan.TaskReport.OutputFile;
+
+/**
+ * The end of an output file: all of a small one, and of a large one the footer with its statistics. Its checksum tells a
+ * file from another of the same size, at a cost that does not grow with the file.
+ */
+public final class Tail {
+    private static final int BYTES = 64 << 10;
+
+    private Tail() {}
+
+    public static int lengthOf(long fileBytes) {
+        return (int) Math.min(BYTES, fileBytes);
+    }
+
+    public static long checksumOf(byte[] tail) {
+        CRC32C crc = new CRC32C();
+        crc.update(tail);
+        return crc.getValue();
+    }
+
+    static OutputFile describe(Path file, String table, String location, long rows) throws IOException {
+        long bytes = Files.size(file);
+        try (InputStream in = Files.newInputStream(file)) {
+            in.skipNBytes(bytes - lengthOf(bytes));
+            return new OutputFile(table, location, rows, bytes, checksumOf(in.readAllBytes()));
+        }
+    }
+}
