@@ -164,7 +164,8 @@ class LocalClusterGuardsTest {
                 ask(endpoint, "status", null),
                 ask(endpoint, "runs", night),
                 ask(endpoint, "explain", night),
-                ask(endpoint, "runs/night/cancel", Map.of()));
+                ask(endpoint, "runs/night/cancel", Map.of()),
+                ask(endpoint, "runs/night/retire", Map.of()));
         assertThat(statuses).extracting(CompletableFuture::join).containsOnly(503);
     }
 
