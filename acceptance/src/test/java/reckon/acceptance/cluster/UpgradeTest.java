@@ -1,0 +1,118 @@
+package reckon.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.cluster.RunningCluster.table;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.local.Installation;
+import tools.jackson.databind.JsonNode;
+
+/** Goes on with a local cluster that release 0.2.0 wrote. make-0.2.0.sh, beside the archive, says what it holds. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("UpgradeTest")
+class UpgradeTest {
+    private static final Path ARCHIVE =
+            Installation.home().resolve("acceptance/src/test/resources/reckon/acceptance/cluster/0.2.0.tar.gz");
+    /** The stored log fixes the ports, so checkouts on one machine take turns. */
+    private static final Path TURN = Path.of(System.getProperty("java.io.tmpdir"), "reckon-upgrade-test.lock");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void anOldClusterKeepsItsKeysNightsAndSeries() throws IOException {
+        Reckon.call(new ProcessBuilder("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()))
+                .expect(0);
+        try (FileChannel turn = FileChannel.open(TURN, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = turn.lock();
+                RunningCluster cluster = new RunningCluster(folder)) {
+            assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9000,\"INV\":9,\"ORD\":5}");
+            keysAndNightsStayUsed(cluster);
+            aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
+            seriesGoOn(cluster);
+            oldAndNewSumsAreReadTogether(cluster);
+            anOldNightIsReplaced(cluster);
+
+            cluster.close();
+            cluster.start();
+            assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9001,\"INV\":15,\"ORD\":7}");
+            assertThat(night(cluster, "again-3", 3).expect(2).err()).contains("night-3");
+        }
+    }
+
+    private void keysAndNightsStayUsed(RunningCluster cluster) throws IOException {
+        assertThat(table(night(cluster, "night-2", 2).expect(0).json(), "invoices"))
+                .containsExactly("4,0,4000.0", "5,1,4000.0", "6,2,4000.0");
+        JsonNode report = cluster.run("report", sql("report"), "--time-zone", "Asia/Tokyo")
+                .expect(0)
+                .json();
+        assertThat(table(report, "report")).containsExactly("21,6000");
+        assertThat(night(cluster, "night-2", 4).expect(2).err()).contains("night-2");
+        assertThat(night(cluster, "again-2", 2).expect(2).err()).contains("night-2", "--replaces", "--again");
+        assertThat(night(cluster, "again-1", 1).expect(2).err()).contains("night-1");
+    }
+
+    private void aNightRemovedByHandIsMissedUntilItIsRetired(RunningCluster cluster) {
+        Reckon.Result missed = totals(cluster, "totals-0");
+        assertThat(missed.exitCode()).isIn(1, 2);
+        assertThat(missed.err()).contains("night-1", "retire");
+        cluster.call("retire", "night-1", "--forget").expect(0);
+        assertThat(table(totals(cluster, "totals-0").expect(0).json(), "totals"))
+                .containsExactly("6,30000");
+    }
+
+    private void seriesGoOn(RunningCluster cluster) throws IOException {
+        assertThat(table(night(cluster, "night-4", 4).expect(0).json(), "invoices"))
+                .containsExactly("10,0,8000", "11,1,8000", "12,2,8000");
+        String credit = "CREATE TABLE credit AS SELECT next_number('CRN', row_number() OVER ()) AS no FROM range(1)";
+        assertThat(table(cluster.run("credit", credit).expect(0).json(), "credit"))
+                .containsExactly("9001");
+
+        assertThat(rangeOf(cluster.run("orders:1", sql("unbilled")), "ORD")).containsExactly(1L, 5L);
+        cluster.writeInput("orders/more.parquet", "SELECT range AS id FROM range(5, 7)");
+        assertThat(rangeOf(cluster.run("orders:2", sql("unbilled")), "ORD")).containsExactly(6L, 7L);
+    }
+
+    private static void oldAndNewSumsAreReadTogether(RunningCluster cluster) {
+        assertThat(table(totals(cluster, "totals-1").expect(0).json(), "totals"))
+                .containsExactly("9,54000");
+    }
+
+    private void anOldNightIsReplaced(RunningCluster cluster) throws IOException {
+        Path file = cluster.input().resolve("day=2/depot.csv");
+        Files.writeString(file, Files.readString(file).replace("\n23000,0,2,", "\n23000,0,9,"));
+        Reckon.Result corrected = cluster.run("night-2-b", sql("invoices"), "--set", "day=2", "--replaces", "night-2");
+        assertThat(rangeOf(corrected, "INV")).containsExactly(13L, 15L);
+        assertThat(table(totals(cluster, "totals-2").expect(0).json(), "totals"))
+                .containsExactly("9,54007");
+    }
+
+    private Reckon.Result night(RunningCluster cluster, String key, int day) throws IOException {
+        return cluster.run(key, sql("invoices"), "--set", "day=" + day);
+    }
+
+    private static Reckon.Result totals(RunningCluster cluster, String key) {
+        return cluster.run(key, """
+                CREATE TABLE totals AS SELECT count(*) AS invoices, CAST(sum(total) AS BIGINT) AS total
+                FROM read_parquet('published/*/invoices/*.parquet')""");
+    }
+
+    private static List<Long> rangeOf(Reckon.Result run, String series) {
+        JsonNode drawn = run.expect(0).json().path("series").path(series);
+        return List.of(drawn.path("first").asLong(), drawn.path("last").asLong());
+    }
+
+    private String sql(String name) throws IOException {
+        return Files.readString(folder.resolve(name + ".sql"));
+    }
+}
