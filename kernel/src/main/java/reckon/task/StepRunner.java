@@ -7,6 +7,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Router;
+import reckon.input.CsvHints;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Stage;
@@ -37,7 +38,8 @@ final class StepRunner {
             }
             // Whatever a cancelled attempt met, such as blocks that were dropped under it, must not fail the run.
             attempt.checkWanted();
-            throw Failures.explain(e, task.failedStep());
+            throw CsvHints.ofCast(
+                    Failures.explain(e, task.failedStep()), attempt.plan().sources());
         }
     }
 

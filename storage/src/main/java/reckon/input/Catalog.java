@@ -99,7 +99,7 @@ public final class Catalog implements AutoCloseable {
 
     /** The binder's failure, with its cause if that lies in the files. */
     public synchronized ReckonException explain(ReckonException failure, String sql) {
-        return BindingHints.add(failure, sql, csv.values());
+        return CsvHints.ofBinding(failure, sql, csv.values());
     }
 
     private Source admitRejects(SourceSpec spec) {
@@ -137,17 +137,16 @@ public final class Catalog implements AutoCloseable {
         List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
+        SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields);
             admission.check(options);
             csv.put(spec, admission);
+            CsvHints.keep(admission, dialect);
             files = admission.files();
         }
-        return new Source(
-                spec,
-                fields,
-                files.stream().map(AgreedFile::file).toList(),
-                Pins.dialectOf(files, options, !partitions.isEmpty()));
+        dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
+        return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);
     }
 
     private boolean isOnMachines(SourceSpec spec) {

@@ -34,7 +34,7 @@ final class CsvSurvey {
 
     private record Found(Store.Entry entry, String fingerprint, CsvOutline outline) {}
 
-    CsvSurvey(Store store, ReadOptions options, Database database) {
+    CsvSurvey(Store store, ReadOptions options) {
         this.store = store;
         this.options = CsvOptions.of(options);
     }

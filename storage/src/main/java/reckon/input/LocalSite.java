@@ -52,7 +52,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
         ReadOptions options = new ReadOptions(request.spec(), database);
         return switch (request.spec().format()) {
             case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
-            case CSV -> new CsvSurvey(store, options, database).of(entries);
+            case CSV -> new CsvSurvey(store, options).of(entries);
         };
     }
 

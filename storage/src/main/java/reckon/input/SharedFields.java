@@ -77,8 +77,7 @@ final class SharedFields {
         }
         if (fields.isEmpty()) {
             throw new ReckonException(
-                    ReckonException.Kind.DATA,
-                    files.getFirst().file().path() + " is empty, and no other file says which columns this input has.");
+                    ReckonException.Kind.DATA, files.getFirst().file().path() + " has no columns.");
         }
         options.filenameColumn().ifPresent(name -> checkNoPartition(name, partitions));
         addFilename(fields, options);

@@ -96,6 +96,7 @@ class CsvHeadersTest extends InputFixture {
                 DATA,
                 () -> input.scan(input.pin("*.csv", "columns", "{id: 'TEXT', amount: 'TEXT'}", "null_padding", "true")),
                 "b.csv");
+        assertFails(DATA, () -> input.scan(input.pin("*.csv", "names", "['p', 'q']", "header", "true")), "b.csv");
     }
 
     @Test

@@ -109,6 +109,7 @@ class ValuesAsTextTest {
                 "DATE[]~[2027-02-28]~[2027-02-30]",
                 "DECIMAL(9,2)[]~[1.5,2]~[1.255]",
                 "TIMESTAMP[]~[2027-01-04 03:15:00]~[2027-01-04 03:15:00 PM]",
+                "JSON~[1]~[1",
                 "MAP(INTEGER, INTEGER)~{1=2}~{1=x}"
             })
     void anElementThatDoesNotFitFails(String type, String good, String bad) throws IOException {

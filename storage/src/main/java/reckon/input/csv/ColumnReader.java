@@ -46,7 +46,7 @@ final class ColumnReader {
     }
 
     Vector read(int[] rows, int count, Misfits misfits) {
-        if (type.kind() == Type.Kind.VARCHAR) {
+        if (type.equals(Type.VARCHAR)) {
             return texts(rows, count, misfits);
         }
         long[] values = new long[count];

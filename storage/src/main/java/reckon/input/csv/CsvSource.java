@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import reckon.input.Layout;
 import reckon.input.ReadOptions;
 import reckon.plan.ReckonException;
@@ -62,31 +63,45 @@ public final class CsvSource {
                         .map(Example::keys)
                         .distinct()
                         .toList();
+        boolean unionByName = options.flag("union_by_name", false);
+        Set<String> headers = files.stream()
+                .filter(Example::hasRecords)
+                .map(file -> file.dialect().header().strip())
+                .collect(Collectors.toSet());
         boolean anyHeader =
                 files.stream().anyMatch(file -> !file.dialect().header().isEmpty());
         for (Example file : files) {
             if (!file.hasRecords && !file.dialect().header().isEmpty()) {
-                checkLoneHeader(file, tables, options.flag("union_by_name", false));
+                checkLoneHeader(file, tables, unionByName);
+                if (options.has("names")
+                        && !headers.isEmpty()
+                        && !headers.contains(file.dialect().header().strip())) {
+                    throw file.failure("is not that of a file with records, and no record follows it");
+                }
             } else if (anyHeader && file.dialect().startsWithWords()) {
                 throw file.failure("starts with a line that has no number and none of the columns "
                         + String.join(", ", declared.given()) + ", while other files have a header");
             }
         }
-        // Of two files that have nothing in common, the one with fewer columns is the likelier stranger.
-        for (Example file : files.stream()
-                .sorted(Comparator.comparingInt(each -> each.names().size()))
-                .toList()) {
-            Set<String> keys = file.keys();
-            List<Example> others = files.stream()
-                    .filter(other -> other.hasRecords && !other.keys().equals(keys))
-                    .toList();
-            if (!declared.isComplete()
-                    && !others.isEmpty()
-                    && others.stream().allMatch(other -> Collections.disjoint(other.keys(), keys))) {
-                throw file.failure("has none of the columns of " + others.getFirst().path + ": "
-                        + String.join(", ", others.getFirst().names()));
-            }
-        }
+        checkRelated(files, tables);
+    }
+
+    /** Of two files that have no column in common, the one with fewer is the likelier stranger. */
+    private static void checkRelated(List<Example> files, List<Set<String>> tables) {
+        Map<String, Integer> holders = new HashMap<>();
+        tables.forEach(table -> table.forEach(key -> holders.merge(key, 1, Integer::sum)));
+        files.stream()
+                .filter(file -> tables.size() > 1 && file.hasRecords)
+                .filter(file -> file.keys().stream().allMatch(key -> holders.getOrDefault(key, 0) == 1))
+                .min(Comparator.comparingInt(file -> file.names().size()))
+                .ifPresent(stranger -> {
+                    Example other = files.stream()
+                            .filter(file -> !file.keys().equals(stranger.keys()))
+                            .findFirst()
+                            .orElseThrow();
+                    throw stranger.failure(
+                            "has none of the columns of " + other.path + ": " + String.join(", ", other.names()));
+                });
     }
 
     /** A file without records is not scanned, so nothing else would miss its columns. */
@@ -105,8 +120,10 @@ public final class CsvSource {
         boolean foreign = !tables.isEmpty() && tables.stream().allMatch(table -> Collections.disjoint(table, keys));
         missing.removeAll(keys);
         missing.removeIf(key -> Layout.keyOf("/" + file.path).contains("/" + key + "="));
-        if (!missing.isEmpty() && (foreign || !unionByName)) {
-            throw file.failure("lacks the columns " + String.join(", ", missing) + ", and no record follows it");
+        if (foreign || (!missing.isEmpty() && !unionByName)) {
+            throw file.failure(
+                    "lacks the columns " + String.join(", ", foreign ? new TreeSet<>(tables.getFirst()) : missing)
+                            + ", and no record follows it");
         }
     }
 
