@@ -48,6 +48,7 @@ one = pa.struct([("net", pa.int32()), ("tags", pa.list_(pa.string()))])
 other = pa.struct([("VAT", pa.int32()), ("Net", pa.decimal128(4, 2))])
 write("structs/a", pa.list_(one), [[{"net": 1, "tags": ["x"]}, None]])
 write("structs/b", pa.list_(other), [[{"VAT": 2, "Net": Decimal("0.25")}]])
+write("structs/c", pa.list_(pa.null()), [[]])
 
 duckdb.execute(
     "COPY (SELECT 1 AS id, 5::VARIANT AS v, ['POINT (1 2)'::GEOMETRY] AS places)"

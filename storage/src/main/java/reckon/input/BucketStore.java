@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -28,31 +29,29 @@ final class BucketStore implements Store {
     public List<Entry> list(List<Glob> globs) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
-            SortedMap<String, Entry> near = objects(glob.prefix());
             Listing listing = new Listing(glob);
-            near.values().stream()
-                    .filter(entry -> glob.matches(entry.path()) && !entry.path().endsWith("/"))
-                    .forEach(listing::add);
+            forEach(glob.prefix(), entry -> {
+                listing.notice(entry.path());
+                if (glob.matches(entry.path()) && !entry.path().endsWith("/")) {
+                    listing.add(entry);
+                }
+            });
             found.putAll(listing.checked(
-                    folder -> namesIn(folder, folder.startsWith(glob.prefix()) ? near : objects(folder)),
+                    log -> {
+                        if (!log.startsWith(glob.prefix())) {
+                            forEach(log, entry -> listing.notice(entry.path()));
+                        }
+                    },
                     parallelism()));
         }
         return List.copyOf(found.values());
     }
 
-    private SortedMap<String, Entry> objects(String prefix) {
-        SortedMap<String, Entry> objects = new TreeMap<>();
-        for (S3Store.Listed object : s3.list(root.bucket(), root.folderPrefix() + prefix)) {
+    private void forEach(String prefix, Consumer<Entry> action) {
+        s3.forEach(root.bucket(), root.folderPrefix() + prefix, object -> {
             String path = object.address().key().substring(root.folderPrefix().length());
-            objects.put(path, new Entry(path, object.bytes(), 0, object.version()));
-        }
-        return objects;
-    }
-
-    private static List<String> namesIn(String folder, SortedMap<String, Entry> objects) {
-        return objects.subMap(folder, folder + Character.MAX_VALUE).keySet().stream()
-                .map(path -> path.substring(folder.length()))
-                .toList();
+            action.accept(new Entry(path, object.bytes(), 0, object.version()));
+        });
     }
 
     @Override

@@ -34,7 +34,7 @@ final class FolderStore implements Store {
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
                     Listing listing = new Listing(glob);
                     visit(confined(glob.prefix()), glob.prefix(), glob, listing);
-                    found.putAll(listing.checked(this::namesIn, 1));
+                    found.putAll(listing.checked(log -> explore(log, listing), 1));
                 }
             }
         } catch (IOException e) {
@@ -43,15 +43,13 @@ final class FolderStore implements Store {
         return List.copyOf(found.values());
     }
 
-    private List<String> namesIn(String folder) {
-        if (!Files.isDirectory(root.resolve(folder))) {
-            return List.of();
+    private void explore(String log, Listing listing) {
+        if (!Files.isDirectory(root.resolve(log))) {
+            return;
         }
-        try (Stream<Path> children = Files.list(root.resolve(folder))) {
-            return Stream.concat(
-                            Stream.of(""),
-                            children.map(child -> child.getFileName().toString()))
-                    .toList();
+        listing.notice(log);
+        try (Stream<Path> children = Files.list(root.resolve(log))) {
+            children.forEach(child -> listing.notice(log + child.getFileName()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

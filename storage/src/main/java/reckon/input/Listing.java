@@ -2,14 +2,15 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import reckon.plan.ReckonException;
 
@@ -24,14 +25,16 @@ final class Listing {
     private record TableFormat(String name, String log, Pattern entry) {}
 
     private static final List<TableFormat> TABLE_FORMATS = List.of(
-            new TableFormat("a Delta table", "_delta_log", Pattern.compile("")),
-            new TableFormat("an Iceberg table", "metadata", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
-            new TableFormat("a Hudi table", ".hoodie", Pattern.compile("")),
-            new TableFormat("a Paimon table", "snapshot", Pattern.compile("^snapshot-\\d+$")),
-            new TableFormat("the output of a Spark stream", "_spark_metadata", Pattern.compile("")));
+            new TableFormat("a Delta table", "_delta_log/", Pattern.compile("")),
+            new TableFormat(
+                    "an Iceberg table", "metadata/", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
+            new TableFormat("a Hudi table", ".hoodie/", Pattern.compile("")),
+            new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
+            new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile("")));
 
     private final Glob glob;
     private final SortedMap<String, Store.Entry> found = new TreeMap<>();
+    private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
     Listing(Glob glob) {
         this.glob = glob;
@@ -45,14 +48,27 @@ final class Listing {
         }
     }
 
+    /** Takes note of a path if it belongs to a table's log. A folder's ends in a slash. Any thread may call it. */
+    void notice(String path) {
+        for (TableFormat format : TABLE_FORMATS) {
+            int at = path.lastIndexOf(format.log());
+            int end = at + format.log().length();
+            if (at >= 0
+                    && (at == 0 || path.charAt(at - 1) == '/')
+                    && format.entry().matcher(path.substring(end)).find()) {
+                logs.add(path.substring(0, end));
+            }
+        }
+    }
+
     /**
-     * @param namesIn what a folder holds, where it may stand for itself as the empty name
-     * @param threads how many may ask it at once
+     * @param explore sees to it that what a folder holds, if there is one, has been {@link #notice noticed}
+     * @param threads how many may call it at once
      */
-    SortedMap<String, Store.Entry> checked(Function<String, Collection<String>> namesIn, int threads) {
+    SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads) {
         // A file that is named in full is the user's own choice.
         if (glob.mayReachTables() && !found.containsKey(glob.prefix())) {
-            refuseTables(namesIn, threads);
+            refuseTables(explore, threads);
         }
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
@@ -67,7 +83,7 @@ final class Listing {
         return found;
     }
 
-    private void refuseTables(Function<String, Collection<String>> namesIn, int threads) {
+    private void refuseTables(Consumer<String> explore, int threads) {
         SortedSet<String> folders = new TreeSet<>(List.of("", glob.prefix().isEmpty() ? "" : glob.prefix() + "/"));
         for (String path : found.keySet()) {
             int slash = path.lastIndexOf('/');
@@ -75,7 +91,7 @@ final class Listing {
                 folders.add(path.substring(0, slash + 1));
             }
         }
-        Parallel.map(TABLE_FORMATS, threads, format -> refusalOf(format, folders, namesIn)).stream()
+        Parallel.map(TABLE_FORMATS, threads, format -> refusalOf(format, folders, explore)).stream()
                 .flatMap(Optional::stream)
                 .findFirst()
                 .ifPresent(refusal -> {
@@ -83,11 +99,10 @@ final class Listing {
                 });
     }
 
-    private Optional<String> refusalOf(
-            TableFormat format, SortedSet<String> folders, Function<String, Collection<String>> namesIn) {
+    private Optional<String> refusalOf(TableFormat format, SortedSet<String> folders, Consumer<String> explore) {
+        folders.forEach(folder -> explore.accept(folder + format.log()));
         return folders.stream()
-                .filter(folder -> namesIn.apply(folder + format.log() + "/").stream()
-                        .anyMatch(format.entry().asPredicate()))
+                .filter(folder -> logs.contains(folder + format.log()))
                 .findFirst()
                 .map(folder -> "'" + glob + "' reads from " + format.name() + ", as " + folder + format.log()
                         + " shows. Its folder also holds removed and uncommitted rows, which Reckon cannot tell from"

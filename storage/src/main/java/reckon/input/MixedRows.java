@@ -14,6 +14,7 @@ import reckon.plan.ReckonException;
 final class MixedRows implements FileRows {
     private final ParquetRows ours;
     private final Supplier<BatchStream> query;
+    private final String names;
     private final int[] places;
     private @Nullable BatchStream stream;
     private Batch theirs = new Batch(0, List.of());
@@ -23,21 +24,20 @@ final class MixedRows implements FileRows {
     /**
      * @param ours must skip no row group
      * @param query starts with the first window
+     * @param names of its columns, for errors
      * @param places each wanted column's among ours, or the complement of its place in the query
      */
-    MixedRows(ParquetRows ours, Supplier<BatchStream> query, int[] places) {
+    MixedRows(ParquetRows ours, Supplier<BatchStream> query, String names, int[] places) {
         this.ours = ours;
         this.query = query;
+        this.names = names;
         this.places = places;
     }
 
     @Override
     public int advance(int maxRows) {
-        if (stream == null) {
-            stream = query.get();
-        }
         while (endRow == theirs.rows()) {
-            Batch next = stream.next();
+            Batch next = next();
             if (next == null) {
                 requireInStep(ours.advance(1) == 0);
                 return 0;
@@ -50,6 +50,19 @@ final class MixedRows implements FileRows {
         firstRow = endRow;
         endRow += rows;
         return rows;
+    }
+
+    private @Nullable Batch next() {
+        try {
+            if (stream == null) {
+                stream = query.get();
+            }
+            return stream.next();
+        } catch (ReckonException e) {
+            throw e.getMessage().contains("column ")
+                    ? e
+                    : new ReckonException(e.kind(), "in column " + names + ", " + e.getMessage(), e);
+        }
     }
 
     private static void requireInStep(boolean inStep) {

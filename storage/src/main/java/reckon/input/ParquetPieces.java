@@ -66,6 +66,7 @@ final class ParquetPieces implements Pieces {
         return new MixedRows(
                 new ParquetRows(file, groups, ours, _ -> true, workspace),
                 () -> query(first, end, theirs, workspace, queries),
+                String.join(" or ", theirs.stream().map(StoredColumn::name).toList()),
                 places);
     }
 

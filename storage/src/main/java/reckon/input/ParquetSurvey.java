@@ -32,8 +32,6 @@ final class ParquetSurvey {
     /** Of all the different schemas of one source. They go into its plan. */
     private static final long MAX_SCHEMA_BYTES = 4 << 20;
 
-    private static final String ONLY_NULLS = "\"NULL\"";
-
     private final Store store;
     private final SortedMap<String, String> options;
     private final Database database;
@@ -132,22 +130,20 @@ final class ParquetSurvey {
             Optional<Type> type = typeOf(column, row.isEmpty() ? null : row.get(1));
             fields.add(new Layout.Field(
                     row.isEmpty() ? column.name() : row.getFirst(),
-                    type.orElse(row.contains(ONLY_NULLS) ? Type.INTEGER : Type.VARCHAR),
-                    type.isPresent() ? group.filesWithRows : 0,
+                    type.orElse(Type.VARCHAR),
+                    type.isPresent() && !StoredTypes.holdsNothing(column) ? group.filesWithRows : 0,
                     group.storedBytes[position]));
         }
         return new Layout(fields, options, null);
     }
 
-    /** Empty if it has only NULLs or a type that plans lack, which matters only to a scan of this column. */
+    /** Empty if it has a type that plans lack, which matters only to a scan of this column. */
     private Optional<Type> typeOf(ParquetColumn column, @Nullable String described) {
         ParquetColumn.Flat flat = column.flat();
         if (flat != null && (described == null || !flat.type().equals(Type.BLOB))) {
             return Optional.of(flat.type());
         }
-        return described == null || described.equals(ONLY_NULLS)
-                ? Optional.empty()
-                : StoredTypes.of(column, described, database::type);
+        return described == null ? Optional.empty() : StoredTypes.of(column, described, database::type);
     }
 
     /** Otherwise only DuckDB knows the columns' types, or the names that it gives to namesakes. */

@@ -3,6 +3,8 @@ package reckon.parquet;
 /** What a leaf of the schema holds, as far as its SQL type does not say or DuckDB's reader would get it wrong. */
 public enum Leaf {
     ORDINARY,
+    /** Only NULLs, without a type, as pandas writes the elements of lists that are all empty. */
+    NOTHING,
     /** Spark may have counted the days in its {@link LegacyCalendar}. */
     DATE,
     /** In milliseconds or microseconds, and likewise. */

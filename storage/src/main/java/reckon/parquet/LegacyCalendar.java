@@ -64,7 +64,7 @@ public record LegacyCalendar(
             case DATE -> dates ? OptionalLong.of(DAY_OF_1582_10_15) : OptionalLong.empty();
             case INSTANT -> dates ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
             case INT96 -> int96 ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
-            case ORDINARY, NANOSECOND_INSTANT, NANOSECOND_TIME, WIDE_DECIMAL -> OptionalLong.empty();
+            case ORDINARY, NOTHING, NANOSECOND_INSTANT, NANOSECOND_TIME, WIDE_DECIMAL -> OptionalLong.empty();
         };
     }
 
@@ -98,7 +98,10 @@ public record LegacyCalendar(
                             + " no known time zone for it. Write the file again with Spark's rebase modes set to CORRECTED");
         }
         ZoneId id = ZoneId.of(zone);
-        Instant second = clock(Math.floorDiv(stored, 1000), id).atZone(id).toInstant();
+        Instant second = clock(Math.floorDiv(stored, 1000), id)
+                .atZone(id)
+                .withLaterOffsetAtOverlap()
+                .toInstant();
         return ChronoUnit.SECONDS.between(Instant.EPOCH, second) * 1_000_000 + Math.floorMod(stored, 1_000_000);
     }
 

@@ -65,6 +65,9 @@ final class PageReader {
                 var _ = stored(header);
             }
             left -= header.type == PageHeader.DICTIONARY ? 0 : header.values;
+            if (left < 0) {
+                throw new MalformedParquetException("the pages have more values than the footer says");
+            }
         }
     }
 

@@ -56,6 +56,7 @@ final class SchemaParser {
     private static final int LOGICAL_TIME = 7;
     private static final int LOGICAL_TIMESTAMP = 8;
     private static final int LOGICAL_INTEGER = 10;
+    private static final int LOGICAL_UNKNOWN = 11;
     private static final int LOGICAL_GEOMETRY = 17;
     private static final int LOGICAL_GEOGRAPHY = 18;
 
@@ -121,6 +122,9 @@ final class SchemaParser {
         }
         if (logical == LOGICAL_TIMESTAMP) {
             return !utc ? Leaf.ORDINARY : unit == NANOS ? Leaf.NANOSECOND_INSTANT : Leaf.INSTANT;
+        }
+        if (logical == LOGICAL_UNKNOWN) {
+            return Leaf.NOTHING;
         }
         if (logical == LOGICAL_TIME && unit == NANOS) {
             return Leaf.NANOSECOND_TIME;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,14 @@ public final class S3Store {
     /** Every object whose key starts with the prefix. */
     public List<Listed> list(String bucket, String prefix) {
         return pages(listing(bucket, prefix).build(), page -> objectsOf(bucket, page));
+    }
+
+    /** As {@link #list}, but holds only a page at a time. */
+    public void forEach(String bucket, String prefix, Consumer<Listed> action) {
+        var _ = pages(listing(bucket, prefix).build(), page -> {
+            objectsOf(bucket, page).forEach(action);
+            return List.of();
+        });
     }
 
     /** One request for the objects that follow a key, so that several parts of a known range can be listed at once. */

@@ -11,6 +11,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Runs each folder of {@code acceptance/src/test/cases} on one cluster of real processes. A case has {@code input/},
  * {@code pipeline.sql} and an {@link Expectations expected.txt}. {@code -Dcases=REGEX} runs only some.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FileCasesTest {
     private static final Path CASES = Installation.home().resolve("acceptance/src/test/cases");
 
@@ -74,6 +81,28 @@ class FileCasesTest {
                             .as("%s: %s", name, table)
                             .isEqualTo(lines));
         }
+    }
+
+    /** Without a bound, the sample of this file takes 1.8 GB. The first case is run so that all else has started. */
+    @Test
+    @Order(1)
+    @EnabledOnOs(OS.LINUX)
+    void largeValuesCostTheCoordinatorsLittleMemory() throws IOException {
+        run("int96-instant-as-local", -1, ApiJson.MAPPER.createObjectNode());
+        long before = peakMebibytes();
+        run("large-values-swell-coordinator", -1, ApiJson.MAPPER.createObjectNode());
+        assertThat(peakMebibytes() - before).isLessThan(400);
+    }
+
+    private static long peakMebibytes() throws IOException {
+        long kibibytes = 0;
+        for (var coordinator : cluster.coordinators()) {
+            Path status = Path.of("/proc/" + coordinator.process().orElseThrow().pid() + "/status");
+            for (String line : Files.readAllLines(status)) {
+                kibibytes += line.startsWith("VmHWM") ? Long.parseLong(line.replaceAll("\\D", "")) : 0;
+            }
+        }
+        return kibibytes >> 10;
     }
 
     private static JsonNode run(String name, int number, ObjectNode fields) throws IOException {

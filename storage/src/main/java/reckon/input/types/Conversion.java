@@ -35,8 +35,11 @@ public final class Conversion {
         return cast(conversion.onlyCasts && from.equals(to) ? value : sql, to);
     }
 
-    /** For a column without a stored type, which can be read only as long as it is NULL. */
+    /** For a column without a stored type, which can be read only as long as it has no value. */
     public static String ofUntyped(String value, ParquetColumn column, Type to) {
+        if (StoredTypes.holdsNothing(column) && !to.children().isEmpty()) {
+            return cast(value, to);
+        }
         String type = column.leaves().contains(Leaf.WIDE_DECIMAL)
                 ? "decimals of more than 38 digits in a form"
                 : "a type, such as VARIANT,";
@@ -101,7 +104,7 @@ public final class Conversion {
                     "is in Spark's legacy calendar. Write the file again with Spark's rebase modes set to CORRECTED");
         }
         return switch (leaf) {
-            case ORDINARY, DATE, INSTANT -> sure;
+            case ORDINARY, NOTHING, DATE, INSTANT -> sure;
             case INT96 -> {
                 onlyCasts = false;
                 yield "make_timestamptz(epoch_us(" + sure + "))";

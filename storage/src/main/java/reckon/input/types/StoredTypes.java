@@ -18,6 +18,11 @@ public final class StoredTypes {
 
     private StoredTypes() {}
 
+    /** Whether a column can have no value but NULL, or lists and structs of that, and so says nothing of its type. */
+    public static boolean holdsNothing(ParquetColumn column) {
+        return column.leaves().stream().allMatch(Leaf.NOTHING::equals);
+    }
+
     /**
      * @param described the type as DuckDB prints it
      * @return empty if there is none that holds its values
