@@ -84,7 +84,7 @@ final class Twins {
             return start + "the same published runs." + WAYS_ON.formatted(key);
         }
         return start + "mostly the same rows of " + night.sources().getFirst().name() + "." + WAYS_ON.formatted(key)
-                + " If this is another night and those rows are only a reference table, let the pipeline read a variable"
-                + " that names the night, as in getvariable('day') with --set day=...";
+                + " If this is another night, because those rows are a reference table or hold many nights, let the"
+                + " pipeline read a variable that names the night, as in getvariable('day') with --set day=...";
     }
 }

@@ -1,5 +1,8 @@
 package reckon.coordinator;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -7,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
@@ -41,6 +45,9 @@ final class Billing {
 
     private static final int LEAST_REPEATS = 3;
     private static final int HASH_DIGITS = 32;
+    /** The spellings of one day. */
+    private static final Pattern DATE =
+            Pattern.compile("\\A\\s*(\\d{4})[-/]0?(\\d{1,2})[-/]0?(\\d{1,2})([ T]00:00(:00)?)?\\s*\\z");
 
     private final PipelineRequest request;
     private final Planned planned;
@@ -107,12 +114,13 @@ final class Billing {
     }
 
     /** @param distinguish makes the identity differ from those of runs whose files only look the same */
-    Night night(UnaryOperator<String> distinguish, String formerDigest) {
+    Night night(Instant now, UnaryOperator<String> distinguish, String formerDigest) {
         List<Object> work = leavesOutBilled
                 ? List.of(request.sql(), request.variables())
                 : List.of(Wording.tokens(request.sql()), variables);
         SortedMap<String, String> values = new TreeMap<>();
-        variables.forEach((name, value) -> values.put(name, hashOf(value)));
+        variables.forEach(
+                (name, value) -> values.put(name, hashOf(DATE.matcher(value).replaceFirst("$1-$2-$3"))));
         return new Night(
                 request.timeZone(),
                 hashOf(List.of(request.sql(), request.variables(), describe(file -> ""))),
@@ -122,6 +130,12 @@ final class Billing {
                 formerDigest,
                 leavesOutBilled || request.again(),
                 values,
+                hashOf(List.of(
+                        Wording.tokens(request.sql()),
+                        values,
+                        Wording.readsClock(request.sql())
+                                ? LocalDate.ofInstant(now, ZoneOffset.UTC) + request.timeZone()
+                                : "")),
                 rollsUp ? hashOf(othersFiles()) : "",
                 List.copyOf(sampled),
                 "");
@@ -144,6 +158,9 @@ final class Billing {
                 source.spec().globs().getFirst() + (source.spec().globs().size() > 1 ? " and others" : ""),
                 source.spec().format(),
                 RowSampler.fieldsOf(source, read),
+                hashOf(List.of(
+                        source.spec().options(),
+                        source.spec().format() == SourceSpec.Format.CSV ? request.timeZone() : "")),
                 RowSample.NONE));
     }
 

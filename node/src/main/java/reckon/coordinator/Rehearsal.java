@@ -103,7 +103,10 @@ public final class Rehearsal {
                     cluster,
                     planning -> new Billing(request, planning));
             Command.Admit admit = new Submission("", request, Instant.now(), 0)
-                    .command(billing, billing.night(UnaryOperator.identity(), ""), new PublishedRuns(List.of()));
+                    .command(
+                            billing,
+                            billing.night(Instant.now(), UnaryOperator.identity(), ""),
+                            new PublishedRuns(List.of()));
             var _ = new Work(
                             AdmittedPlan.decode(admit.plan()).stages(),
                             new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))

@@ -20,13 +20,14 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         // The ledger does not look for twins of a key that it has.
         if (!billing.drawsNumbers()
                 || committed.stream().anyMatch(run -> run.key().equals(submission.key()))) {
-            return billing.night(UnaryOperator.identity(), "");
+            return billing.night(submission.time(), UnaryOperator.identity(), "");
         }
         List<Run> replaced =
                 new PublishedRuns(committed).lineFrom(submission.request().replaces());
         List<Run> rivals =
                 committed.stream().filter(run -> !replaced.contains(run)).toList();
         return billing.night(
+                submission.time(),
                 identity -> distinguish(identity, committed),
                 new FormerDigests(submission.request(), billing).among(rivals));
     }

@@ -1,12 +1,10 @@
 package reckon.input;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
@@ -105,16 +103,13 @@ final class OpenSplit implements FileRows {
         return Vectors.repeat(constant, 0, count);
     }
 
-    /** Goes over the split again. Of the columns that come from its path, those that the scan reads count. */
-    void sampleWholeRows(SmallestHashes into, Predicate<String> isFilename) {
+    /** Goes over the split again. Of its folder keys, those that the scan reads count. */
+    void sampleWholeRows(SmallestHashes into) {
         List<Vector> keys = IntStream.range(0, columns.size())
                 .boxed()
                 .filter(column -> constantSql[column] != null
-                        && pin.constants()
-                                .containsKey(Layout.keyOf(columns.get(column).name()))
-                        && !isFilename.test(columns.get(column).name()))
-                .sorted(Comparator.comparing(
-                        column -> Layout.keyOf(columns.get(column).name())))
+                        && pin.folderKeys()
+                                .containsKey(Layout.keyOf(columns.get(column).name())))
                 .map(column -> constant(column, 1))
                 .toList();
         if (pin.file().rows() > 0) {

@@ -87,7 +87,7 @@ public final class RowSampler {
         Pin first = new Pins(source).get(0);
         return shortHash(source.fields().stream()
                 .filter(field ->
-                        read.fields().contains(field) || !first.constants().containsKey(Layout.keyOf(field.name())))
+                        read.fields().contains(field) || !first.folderKeys().containsKey(Layout.keyOf(field.name())))
                 .map(field -> Layout.keyOf(field.name()))
                 .sorted()
                 .collect(joining(",")));

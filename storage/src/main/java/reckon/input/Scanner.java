@@ -152,7 +152,7 @@ public final class Scanner implements BatchStream {
     }
 
     private void finish(OpenSplit split) {
-        sampler.flatMap(RowSampler::whole).ifPresent(whole -> split.sampleWholeRows(whole, pins::isFilename));
+        sampler.flatMap(RowSampler::whole).ifPresent(split::sampleWholeRows);
         reads.add(split.hashed(source.spec().format() == Format.PARQUET
                 && splits.get(position).firstPiece() == 0
                 && source.fields().stream().mapToLong(Source.Field::bytes).sum() <= SMALL_SOURCE_BYTES));

@@ -1,7 +1,7 @@
 package reckon.input;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -33,7 +33,6 @@ final class WholeRows {
                         position,
                         fields.get(position).name(),
                         text ? Type.VARCHAR : fields.get(position).type()))
-                .sorted(Comparator.comparing(column -> Layout.keyOf(column.name())))
                 .toList();
         try (FileRows rows = open.apply(columns)) {
             for (int count = rows.advance(WINDOW_ROWS); count > 0; count = rows.advance(WINDOW_ROWS)) {
@@ -44,7 +43,7 @@ final class WholeRows {
                     vectors.add(text ? plainly(values, count) : values);
                 }
                 keys.forEach(key -> vectors.add(Vectors.repeat(key, 0, all.length)));
-                into.add(Hashes.ofRows(new Batch(count, vectors)));
+                into.add(hashesOf(vectors, count));
             }
         } catch (MalformedParquetException damaged) {
             // Only a column that the pipeline reads may fail the run. The rest of this split goes unsampled.
@@ -53,6 +52,16 @@ final class WholeRows {
                 throw e;
             }
         }
+    }
+
+    /** A sum, so that neither the order nor the names of the columns matter. */
+    private static long[] hashesOf(List<Vector> columns, int rows) {
+        long[] sums = new long[rows];
+        for (Vector column : columns) {
+            long[] hashes = Hashes.ofRows(new Batch(rows, List.of(column)));
+            Arrays.setAll(sums, row -> sums[row] + hashes[row]);
+        }
+        return sums;
     }
 
     /** A tool that sorts or splits CSV may write 10.50 as 10.5, and drop the T between a date and its time. */

@@ -9,13 +9,13 @@ import java.util.Random;
 import org.apache.commons.io.FileUtils;
 
 /** Two copies of each input file on the workers' machines, where each machine finds its own under the input's path. */
-final class OwnDisks {
+public final class OwnDisks {
     private static final int COPIES = 2;
 
     private final Path folder;
     private final Path input;
 
-    OwnDisks(Path folder, Path input, List<Integer> machines) throws IOException {
+    public OwnDisks(Path folder, Path input, List<Integer> machines) throws IOException {
         this.folder = folder;
         this.input = input;
         List<Integer> holders = new ArrayList<>(machines.stream().distinct().toList());
@@ -31,13 +31,13 @@ final class OwnDisks {
     }
 
     /** The command that runs another one with the machine's disk. Its mount is private, and ends with it. */
-    List<String> enter(int machine) {
+    public List<String> enter(int machine) {
         String script = "mount --bind \"$0\" \"$1\"; shift; exec \"$@\"";
         return List.of(
                 "unshare", "--mount", "sh", "-ec", script, diskOf(machine).toString(), input.toString());
     }
 
-    private Path diskOf(int machine) {
+    public Path diskOf(int machine) {
         return folder.resolve("disk" + machine);
     }
 }

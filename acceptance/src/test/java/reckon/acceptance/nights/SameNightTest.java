@@ -116,6 +116,14 @@ class SameNightTest {
     }
 
     @Test
+    void norDoesAnOptionThatChangesEveryValue() {
+        String sql = numbered("FROM read_csv('a.csv', types = {day: 'DATE'}, dateformat = '%d/%m/%Y')");
+        office.write("a.csv", "SELECT range AS id, '04/01/2027' AS day FROM range(100)");
+        office.publish("first", sql);
+        office.assertBilled(sql.replace("%d/%m", "%m/%d"));
+    }
+
+    @Test
     void norDoesACopyOnS3() throws IOException {
         JsonNode first = office.publish("first", BILLING);
         String copy = office.copyToS3();
@@ -144,6 +152,16 @@ class SameNightTest {
         office.publish("first", BY_DAY, "variables", Map.of("day", "2027-01-04"));
         office.publish("second", BY_DAY, "variables", Map.of("day", "2027-01-05"));
         office.publish("third", BILLING.replace("$own-", "$own-other-"));
+    }
+
+    @Test
+    void aGrowingFolderRunsAgainForAnotherDateInTheSqlButNotForAnotherSpellingOfTheDay() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') WHERE seen::DATE = %s::DATE");
+        office.write("events/next.parquet", events(90_000, 90_100));
+        office.publish("first", sql.formatted("getvariable('day')"), "variables", Map.of("day", "2027-01-05"));
+        office.assertBilled(sql.formatted("getvariable('day')"), "variables", Map.of("day", "2027-1-5"));
+        office.assertBilled(sql.formatted("'2027-01-05'"));
+        office.publish("second", sql.formatted("'2027-01-04'"));
     }
 
     @Test

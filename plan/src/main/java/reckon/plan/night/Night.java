@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -14,6 +15,7 @@ import reckon.plan.SourceSpec;
  * @param formerDigest the digest under which a run of stored format 1 billed this night, or empty
  * @param mayOverlap whether it may bill an earlier run's rows: it leaves out what that billed, or is told to bill again
  * @param variables a hash of the value of each one that the pipeline reads
+ * @param selection a hash of all that could make its filters choose other rows: SQL, variables, and the clock's date
  * @param covers if its largest source is other pipelines' published tables, a hash of their files; else empty
  * @param sources its largest sources of input, the largest first
  * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
@@ -25,6 +27,7 @@ public record Night(
         String formerDigest,
         boolean mayOverlap,
         SortedMap<String, String> variables,
+        String selection,
         String covers,
         List<Billed> sources,
         String input) {
@@ -32,8 +35,10 @@ public record Night(
      * @param source its index in the run's plan
      * @param name for messages
      * @param fields a hash of the names of its columns
+     * @param reading a hash of what turns its bytes into values, such as a format of dates
      */
-    public record Billed(int source, String name, SourceSpec.Format format, String fields, RowSample sample) {
+    public record Billed(
+            int source, String name, SourceSpec.Format format, String fields, String reading, RowSample sample) {
         private boolean mostlyShares(Billed other) {
             Optional<Boolean> whole = sample.sharesWholeRows(other.sample);
             if (whole.isPresent() && (whole.get() || (format == other.format && fields.equals(other.fields)))) {
@@ -43,6 +48,10 @@ public record Night(
             return isKindOf(other) && sample.sharesWhatIsRead(other.sample);
         }
 
+        private boolean selectsOtherRows(Billed other) {
+            return reading.equals(other.reading) && sample.selectsOtherRows(other.sample);
+        }
+
         private boolean isKindOf(Billed other) {
             return fields.equals(other.fields) || name.equals(other.name);
         }
@@ -50,18 +59,31 @@ public record Night(
 
     /** With the samples that the tasks of its run took, and the name of the record of what they read. */
     public Night read(List<Scanned> scans, String record) {
-        List<Billed> sampled = sources.stream()
-                .map(billed -> new Billed(
-                        billed.source(),
-                        billed.name(),
-                        billed.format(),
-                        billed.fields(),
-                        scans.stream()
-                                .filter(scan -> scan.source() == billed.source())
-                                .map(Scanned::sample)
-                                .reduce(RowSample.NONE, RowSample::union)))
-                .toList();
-        return new Night(timeZone, request, identity, formerDigest, mayOverlap, variables, covers, sampled, record);
+        List<Billed> sampled = new ArrayList<>();
+        for (Billed billed : sources) {
+            RowSample sample = scans.stream()
+                    .filter(scan -> scan.source() == billed.source())
+                    .map(Scanned::sample)
+                    .reduce(RowSample.NONE, RowSample::union);
+            sampled.add(new Billed(
+                    billed.source(),
+                    billed.name(),
+                    billed.format(),
+                    billed.fields(),
+                    billed.reading(),
+                    sampled.isEmpty() ? sample : sample.brief()));
+        }
+        return new Night(
+                timeZone,
+                request,
+                identity,
+                formerDigest,
+                mayOverlap,
+                variables,
+                selection,
+                covers,
+                List.copyOf(sampled),
+                record);
     }
 
     /** Whether it is for the same values of the variables that both read, and over mostly the same rows. */
@@ -73,6 +95,10 @@ public record Night(
         }
         if (sources.isEmpty() || earlier.sources.isEmpty()) {
             return !covers.isEmpty();
+        }
+        // One growing folder, from which a date in the SQL or the clock picks the night.
+        if (!selection.equals(earlier.selection) && sources.getFirst().selectsOtherRows(earlier.sources.getFirst())) {
+            return false;
         }
         // On a quiet night the customers may be the largest source. The other night's events then tell the two apart.
         boolean ownIsThere = earlier.hasRowsOf(sources.getFirst());

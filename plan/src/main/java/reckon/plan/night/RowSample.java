@@ -46,6 +46,20 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
         return !byColumns.isEmpty() && !byColumns.contains(false);
     }
 
+    /** Whether the same scans were made of both, and their filters let no row through twice. */
+    boolean selectsOtherRows(RowSample other) {
+        return !scanned.isEmpty()
+                && scanned.keySet().equals(other.scanned.keySet())
+                && scanned.entrySet().stream()
+                        .allMatch(
+                                own -> own.getValue().avoids(other.scanned.getOrDefault(own.getKey(), own.getValue())));
+    }
+
+    /** For a source that is not the largest: only the best of what it has, to keep the ledger small. */
+    RowSample brief() {
+        return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns);
+    }
+
     private static List<Boolean> verdicts(Map<String, Sketch> own, Map<String, Sketch> others, int leastHashes) {
         return own.entrySet().stream()
                 .filter(entry -> entry.getValue().hashes().size() >= leastHashes)

@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -35,6 +36,13 @@ public record Sketch(long limit, List<Long> hashes) {
         long shared = others.stream().filter(own::contains).count();
         return 2 * shared > Math.min(own.size(), others.size())
                 && (shared >= LEAST_EVIDENCE || common == Long.MAX_VALUE);
+    }
+
+    /** Whether both have members, as far as they can be compared, and none in common. */
+    boolean avoids(Sketch other) {
+        long common = Math.min(limit, other.limit);
+        int smaller = Math.min(upTo(common).size(), other.upTo(common).size());
+        return smaller >= (common == Long.MAX_VALUE ? 1 : LEAST_EVIDENCE) && Collections.disjoint(hashes, other.hashes);
     }
 
     private List<Long> upTo(long highest) {

@@ -54,13 +54,16 @@ final class SplitBundler {
         Map<Integer, List<Split>> tasks = new TreeMap<>();
         double start = 0;
         for (int file : group) {
-            int pieces = files.get(file).pieces();
+            // Parts that are read from different copies have to be compared before the commit.
+            boolean whole = files.get(file).holders().size() > 1 && seconds(files.get(file)) <= taskSeconds / 2;
+            int pieces = whole ? 1 : files.get(file).pieces();
             double pieceSeconds = seconds(files.get(file)) / pieces;
             for (int first = 0; first < pieces; ) {
                 int task = (int) ((start + (first + 0.5) * pieceSeconds) / taskSeconds);
                 long beyond = (long) Math.ceil(((task + 1) * taskSeconds - start) / pieceSeconds - 0.5);
                 int end = Math.clamp(beyond, first + 1, pieces);
-                tasks.computeIfAbsent(task, _ -> new ArrayList<>()).add(new Split(file, first, end));
+                tasks.computeIfAbsent(task, _ -> new ArrayList<>())
+                        .add(new Split(file, first, whole ? files.get(file).pieces() : end));
                 first = end;
             }
             start += pieces * pieceSeconds;

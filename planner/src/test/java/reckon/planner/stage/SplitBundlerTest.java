@@ -50,6 +50,20 @@ class SplitBundlerTest {
     }
 
     @Test
+    void aSmallFileWithCopiesIsReadFromOneOfThem() {
+        List<Source.PinnedFile> files =
+                IntStream.range(0, 50).mapToObj(_ -> file(8, List.of("a", "b"))).toList();
+
+        List<List<Split>> tasks = new SplitBundler(source(files), 100).bundle(7);
+
+        assertThat(tasks).hasSize(7);
+        assertThat(tasks.stream().flatMap(List::stream))
+                .containsExactlyElementsOf(IntStream.range(0, 50)
+                        .mapToObj(file -> new Split(file, 0, 8))
+                        .toList());
+    }
+
+    @Test
     void aSourceWithoutFilesHasOneEmptyTask() {
         assertThat(new SplitBundler(source(List.of()), 0).bundle(8)).containsExactly(List.of());
     }
