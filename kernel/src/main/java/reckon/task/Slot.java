@@ -96,7 +96,7 @@ final class Slot {
     synchronized Database openOpaqueDatabase() {
         String timeZone = Objects.requireNonNull(attempt).run().timeZone();
         opaqueDatabase = Database.open(new Databases.Settings(
-                1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.UNEVEN_AVERAGES));
+                1, duckBytes, scratch().resolve("opaque"), timeZone, List.of(), Databases.WRITTEN_SQL_DISABLES));
         return opaqueDatabase;
     }
 

@@ -16,6 +16,7 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.night.Night;
@@ -77,7 +78,8 @@ final class Admission {
                     .isPresent()) {
                 throw Majority.asMistake(Reply.Refused.retired(key));
             }
-            Prepared prepared = prepare(ticket.submission, ticket.laps);
+            Prepared prepared =
+                    PlanningThread.call(() -> prepare(ticket.submission, ticket.laps), () -> requireWanted(ticket));
             Command.Admit admit = prepared.admit();
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket.laps))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
@@ -93,6 +95,17 @@ final class Admission {
             tickets.remove(ticket);
             LOG.info("Admission of {} took {}", key, ticket.laps);
         }
+    }
+
+    /** A submission whose key has a run gets that run for its answer, however late. */
+    private void requireWanted(Ticket ticket) {
+        ticket.whyUnwanted(Instant.now())
+                .filter(_ -> services.majority()
+                        .read(view -> view.unfailedRun(ticket.submission.key()))
+                        .isEmpty())
+                .ifPresent(cause -> {
+                    throw new ReckonException(ReckonException.Kind.DATA, cause);
+                });
     }
 
     private Optional<Run> committedRun(String key) {

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Where the time of one piece of work went. It is for one thread at a time. */
+/** Where the time of one piece of work went. One thread at a time adds to it, and any may print it. */
 final class Laps {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
@@ -22,7 +22,9 @@ final class Laps {
             return work.get();
         } finally {
             long own = elapsedNanos() - countedNanos - uncountedBefore;
-            nanosByPart.merge(part, own, Long::sum);
+            synchronized (this) {
+                nanosByPart.merge(part, own, Long::sum);
+            }
             countedNanos += own;
         }
     }
@@ -43,7 +45,7 @@ final class Laps {
     }
 
     @Override
-    public String toString() {
+    public synchronized String toString() {
         return nanosByPart.entrySet().stream()
                 .map(part -> part.getKey() + " " + part.getValue() / NANOS_PER_MILLI)
                 .collect(joining(", ", elapsedNanos() / NANOS_PER_MILLI + " ms (", ")" + note));

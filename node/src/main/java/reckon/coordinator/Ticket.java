@@ -1,10 +1,16 @@
 package reckon.coordinator;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
+import reckon.ledger.LedgerState;
 
 /** A submission that is not in the ledger yet. Cancelling it and recording it exclude each other. */
 final class Ticket {
+    /** A plan that is ready by then reaches the ledger even if late, so that its run can say what it waited for. */
+    private static final Duration LEAST_TIME_TO_PLAN = Duration.ofSeconds(3);
+
     final Submission submission;
     final Laps laps = new Laps();
     private volatile boolean cancelled;
@@ -18,8 +24,17 @@ final class Ticket {
         cancelled = true;
     }
 
-    boolean isCancelled() {
-        return cancelled;
+    /** Why it is not worth planning any further. */
+    Optional<String> whyUnwanted(Instant now) {
+        if (cancelled) {
+            return Optional.of(LedgerState.CANCELLED);
+        }
+        Instant deadline = Instant.ofEpochMilli(submission.deadlineMillis());
+        return submission.deadlineMillis() != 0
+                        && now.isAfter(deadline)
+                        && now.isAfter(submission.time().plus(LEAST_TIME_TO_PLAN))
+                ? Optional.of("The deadline " + deadline + " passed while the run was planned")
+                : Optional.empty();
     }
 
     synchronized <T> Optional<T> unlessCancelled(Supplier<T> record) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,32 @@ class AdmissionTest {
             api.answer("runs/first/cancel", Map.of());
             assertThat(api.answer("runs/second?wait=20", null).path("series"))
                     .hasToString("{\"INV\":{\"first\":1,\"last\":3,\"new\":true}}");
+        }
+    }
+
+    @Test
+    void planningEndsAtTheDeadlineOrWhenCancelled() throws Exception {
+        String slowToPlan =
+                "CREATE TABLE t AS FROM read_csv((SELECT max(hash(range))::VARCHAR FROM range(1000000000000000)))";
+        CoordinatorConfig config = initialized();
+        try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
+                var _ = worker(config, "worker", (_, _, _) -> {});
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            assertThat(api.error(run("late", slowToPlan, Instant.now().plusSeconds(1))))
+                    .contains("The deadline", "while the run was planned");
+
+            FutureTask<String> unwanted = new FutureTask<>(() -> api.error(run("unwanted", slowToPlan, null)));
+            Thread.startVirtualThread(unwanted);
+            while (!api.answer("status", null).toString().contains("unwanted")) {
+                Thread.sleep(20);
+            }
+            api.answer("runs/unwanted/cancel", Map.of());
+            assertThat(unwanted.get(20, TimeUnit.SECONDS)).contains("Cancelled");
+            for (Thread thread : Thread.getAllStackTraces().keySet()) {
+                assertThat(!thread.getName().equals("planning") || thread.join(Duration.ofSeconds(20)))
+                        .isTrue();
+            }
         }
     }
 

@@ -4,7 +4,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Where pipelines are bound and planned: on a stack deep enough for the largest, and only while someone waits. */
@@ -13,13 +12,16 @@ public final class PlanningThread {
     private static final long STACK_BYTES = 1L << 30;
 
     private static final long WATCH_MILLIS = 50;
-    private static final ScopedValue<AtomicBoolean> ABANDONED = ScopedValue.newInstance();
+    private static final ScopedValue<PlanningThread> CURRENT = ScopedValue.newInstance();
+
+    private volatile boolean abandoned;
+    private volatile Runnable interruption = () -> {};
 
     private PlanningThread() {}
 
     /** Does the work to its end, on this thread if it is such a one. */
     public static <T> T call(Supplier<T> work) {
-        return ABANDONED.isBound() ? work.get() : call(work, () -> {});
+        return CURRENT.isBound() ? work.get() : call(work, () -> {});
     }
 
     /**
@@ -28,9 +30,9 @@ public final class PlanningThread {
      *     its next {@link #checkpoint}.
      */
     public static <T> T call(Supplier<T> work, Runnable watch) {
-        AtomicBoolean abandoned = new AtomicBoolean();
+        PlanningThread thread = new PlanningThread();
         CompletableFuture<T> result = CompletableFuture.supplyAsync(
-                () -> ScopedValue.where(ABANDONED, abandoned).call(work::get),
+                () -> ScopedValue.where(CURRENT, thread).call(work::get),
                 task -> Thread.ofPlatform()
                         .name("planning")
                         .daemon()
@@ -46,14 +48,23 @@ public final class PlanningThread {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         } finally {
-            abandoned.set(true);
+            thread.abandoned = true;
+            thread.interruption.run();
         }
     }
 
     /** Ends work that nobody waits for. Every walk over a plan passes here; on other threads it does nothing. */
     public static void checkpoint() {
-        if (ABANDONED.isBound() && ABANDONED.get().get()) {
+        if (CURRENT.isBound() && CURRENT.get().abandoned) {
             throw new CancellationException("planning was abandoned");
         }
+    }
+
+    /** For work that passes no checkpoint, such as a query. This replaces the last one given, and may run after its work. */
+    public static void whenAbandoned(Runnable interruption) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().interruption = interruption;
+        }
+        checkpoint();
     }
 }

@@ -38,7 +38,14 @@ final class Constants {
             return new Expr.Literal(type, null);
         }
         return switch (type.kind()) {
-            case BOOLEAN, VARCHAR, BLOB, FLOAT, DOUBLE -> new Expr.Literal(type, value.asString());
+            case BOOLEAN, VARCHAR, BLOB -> new Expr.Literal(type, value.asString());
+            case FLOAT, DOUBLE -> {
+                // DuckDB's description has lost its sign.
+                if (value.asString().equalsIgnoreCase("nan")) {
+                    throw new Untranslatable("a constant NaN as a function's argument");
+                }
+                yield new Expr.Literal(type, value.asString());
+            }
             case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
                 new Expr.Literal(type, integer(value).toString());
             case DECIMAL -> new Expr.Literal(type, new BigDecimal(integer(value), type.scale()).toPlainString());
@@ -58,7 +65,7 @@ final class Constants {
                                 + value.path("micros").asLong(0) + " microseconds"));
             case LIST, ARRAY -> new Expr.Call("list_value", children(value, type), type, false);
             case STRUCT -> new Expr.Call("row", children(value, type), type, false);
-            case MAP -> Expr.call("map_from_entries", type, read(constant, Type.listOf(entry(type))));
+            case MAP -> Expr.call("map_from_entries", type, read(constant, Type.listOf(Types.tuple(type.children()))));
             case UUID -> {
                 BigInteger bits = integer(value);
                 // Stored with the top bit flipped, so that it sorts as a signed number.
@@ -75,10 +82,6 @@ final class Constants {
         return IntStream.range(0, children.size())
                 .mapToObj(i -> read(children.get(i), type.children().get(type.kind() == Kind.STRUCT ? i : 0)))
                 .toList();
-    }
-
-    private static Type entry(Type map) {
-        return new Type(Kind.STRUCT, "TUPLE(" + Sql.commas(map.children(), Type::sql) + ")", 0, 0, map.children());
     }
 
     private Expr moment(JsonNode value, long infinity, String ofTicks, Type type) {

@@ -18,7 +18,10 @@ public final class Databases {
      * This optimiser turns some averages into a division of doubles, depending on what else the query computes. That
      * changes the last bit of a quarter of decimal averages, so it is off wherever results are made.
      */
-    public static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
+    private static final String UNEVEN_AVERAGES = "aggregate_function_rewriter";
+
+    /** For SQL that runs as the user wrote it. The second takes {@code {Id: x}} and {@code {id: x}} for one value. */
+    public static final String WRITTEN_SQL_DISABLES = UNEVEN_AVERAGES + ",common_subexpressions";
 
     /**
      * For SQL from {@link SqlWriter}. Join order and build side are the planner's. The next four may scan a source twice,
@@ -76,6 +79,7 @@ public final class Databases {
         public List<String> confinement() {
             List<String> statements = new ArrayList<>(AS_RELEASED);
             statements.add(Checks.ERROR);
+            statements.add(WholeText.MACRO);
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
             // The default follows the machine's locale, so workers could disagree.
             statements.add("SET GLOBAL Calendar = 'gregorian'");

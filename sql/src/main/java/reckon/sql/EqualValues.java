@@ -1,7 +1,12 @@
 package reckon.sql;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import reckon.plan.AggregateCall;
+import reckon.plan.Column;
+import reckon.plan.OrderSensitivity;
+import reckon.plan.SortKey;
 import reckon.plan.Type;
 
 /**
@@ -11,6 +16,29 @@ import reckon.plan.Type;
  */
 final class EqualValues {
     private EqualValues() {}
+
+    /** The rows, sorted if one of the calls would otherwise let their arrival choose. */
+    static String inOrderFor(List<AggregateCall> calls, List<Column> columns, String rows) {
+        return calls.stream().anyMatch(EqualValues::takesFirstToArrive)
+                ? "SELECT * FROM (" + rows + ")" + ExprWriter.totalOrderBy(SortKey.allAscending(columns))
+                : rows;
+    }
+
+    /** These accept no further sort key, and give values that {@link #signed} and {@link #extreme} cannot mend. */
+    private static boolean takesFirstToArrive(AggregateCall call) {
+        Type result = call.result().type();
+        boolean isMended = result.isFloatingPoint()
+                || (Set.of("min", "max").contains(call.function())
+                        && call.arguments().size() == 1);
+        boolean showsForms = !isMended
+                && (result.hidesDifferences() || result.kind() == Type.Kind.VARCHAR)
+                && call.arguments().stream()
+                        .anyMatch(argument -> argument.type().hidesDifferences());
+        return call.function().equals("fill")
+                || (showsForms
+                        && (call.distinct() || call.function().equals("mode") || !OrderSensitivity.dependsOnOrder(call))
+                        && !OrderSensitivity.onlyRounds(call));
+    }
 
     /** The key that stands for a group. */
     static String ofGroup(String key, Type type) {

@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ record ExprReader(
     /** A macro leaves no trace of its name, so this one expands to a call that nobody would write. */
     static final String NEXT_NUMBER = "CREATE TEMP MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
             + "', CAST(series AS VARCHAR), CAST(n AS BIGINT)) AS BIGINT)";
+
+    private static final Set<String> JSON_READERS =
+            Set.of("json_transform", "json_transform_strict", "from_json", "from_json_strict");
 
     private static final Map<String, Comparison> COMPARISONS = Map.of(
             "COMPARE_EQUAL", Comparison.EQUAL,
@@ -139,8 +143,28 @@ record ExprReader(
         if (function.equals("array_slice") || function.equals("list_slice")) {
             return slice(operands(node), result);
         }
+        if (JSON_READERS.contains(function) && CastWriter.readsText(Type.VARCHAR, result)) {
+            return fromJson(function, operands(node), result);
+        }
         List<Expr> arguments = Fractions.restored(node, operands(node), context.constants());
         return new Expr.Call(function, arguments, result, Restrictions.CHOICES.contains(function));
+    }
+
+    /** Dates and times are taken out as text, so that a cast of ours reads them. */
+    private static Expr fromJson(String function, List<Expr> operands, Type result) {
+        Expr structure = Expr.call(
+                "regexp_replace",
+                Type.VARCHAR,
+                operands.getLast(),
+                text("(?i)\"(DATE|TIME|INTERVAL)[^\"]*\"(\\s*([,}\\]]|$))"),
+                text("\"VARCHAR\"\\2"),
+                text("g"));
+        Expr texts = Expr.call(function, CastWriter.withTimesAsText(result), operands.getFirst(), structure);
+        return new Expr.Cast(texts, result, !function.endsWith("_strict"));
+    }
+
+    private static Expr text(String text) {
+        return new Expr.Literal(Type.VARCHAR, text);
     }
 
     /** An omitted bound arrives as an empty list, which only the syntax {@code x[a:]} can produce. */

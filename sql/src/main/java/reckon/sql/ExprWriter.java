@@ -32,7 +32,7 @@ record ExprWriter(int taskIndex) {
                 e.type().sql().contains("JSON") ? cast(Sql.name(e.column()), e.type()) : Sql.name(e.column());
             case Expr.Literal e -> cast(e.text() == null ? "NULL" : Sql.literal(e.text()), e.of());
             case Expr.Call e -> cast(call(e), e.result());
-            case Expr.Cast e -> (e.tryCast() ? "TRY_" : "") + cast(write(e.input()), e.to());
+            case Expr.Cast e -> CastWriter.write(e, operand(e, e.input()));
             case Expr.Compare e -> compare(e);
             case Expr.And e -> e.terms().stream().map(this::write).collect(joining(" AND ", "(", ")"));
             case Expr.Or e -> e.terms().stream().map(this::write).collect(joining(" OR ", "(", ")"));
@@ -107,9 +107,16 @@ record ExprWriter(int taskIndex) {
     }
 
     private String call(Expr.Call call) {
-        String sql = function(call.function()) + "(" + list(call.arguments()) + ")";
+        String sql = function(call.function()) + "(" + Sql.commas(call.arguments(), argument -> operand(call, argument))
+                + ")";
         // DuckDB computes a repeated cast once and outside its guard, where it raises.
         return isGuard(call) ? shielded(call, sql) : sql;
+    }
+
+    private String operand(Expr parent, Expr operand) {
+        return StructSpelling.printsOperands(parent)
+                ? StructSpelling.asDeclared(write(operand), operand.type())
+                : write(operand);
     }
 
     private static boolean isGuard(Expr.Call call) {

@@ -8,6 +8,11 @@ final class Limits {
     static final int EXPRESSION_DEPTH = 200;
     static final int OPERATOR_DEPTH = 200;
 
+    /** Of DuckDB's description of a statement, which doubles with each macro or alias that uses the last one twice. */
+    static final long PLAN_BYTES = 32L << 20;
+
+    static final long PLAN_BYTES_PER_CHARACTER = 500;
+
     /** A path or an option is any constant expression, and the coordinator computes it. */
     static final int CONSTANT_SECONDS = 30;
 

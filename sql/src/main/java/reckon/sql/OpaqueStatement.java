@@ -42,7 +42,9 @@ record OpaqueStatement(Context context, Tables tables, Names defined, Session pl
                 .toList();
         Column position = context.columns().create("position", Type.BIGINT);
         String sql = (ordered.isEmpty() ? "" : "WITH " + String.join(", ", ordered) + " ")
-                + "SELECT *, row_number() OVER () FROM (" + definition.select(selfContained(definition.body(), sources))
+                + "SELECT *, row_number() OVER () FROM ("
+                + WrittenCasts.guarded(
+                        plain, definition.select(selfContained(definition.body(), sources)), definition.line())
                 + ")";
         boolean makesChoice = nodes.stream()
                 .anyMatch(node -> Restrictions.CHOICES.contains(Nodes.function(node))
@@ -85,7 +87,7 @@ record OpaqueStatement(Context context, Tables tables, Names defined, Session pl
     }
 
     /** DuckDB may run it as a LEFT JOIN, which is wrong for arrays, and {@link JoinWriter} cannot step in here. */
-    private static boolean padsArrays(JsonNode node) {
+    static boolean padsArrays(JsonNode node) {
         return Nodes.type(node).equals("LOGICAL_COMPARISON_JOIN")
                 && Nodes.text(node, "join_type").matches("LEFT|RIGHT|FULL|OUTER|SINGLE")
                 && Nodes.all(node).stream()
@@ -147,6 +149,10 @@ record OpaqueStatement(Context context, Tables tables, Names defined, Session pl
         }
         if (Nodes.all(plan).stream().anyMatch(Clock::isRead)) {
             throw cannotShare(construct, "age() of one argument");
+        }
+        if (!WrittenCasts.check(plan)) {
+            throw cannotShare(
+                    construct, "a cast of text to a date or time that is implicit, or inside a list or struct");
         }
     }
 

@@ -32,8 +32,8 @@ public record ReferenceRun(
         String timeZone,
         int threads,
         boolean viewsOnce) {
-    /** The second ignores the order in {@code row_number(ORDER BY x) OVER ()} on a stored table. */
-    private static final String DISABLED_OPTIMIZERS = Databases.UNEVEN_AVERAGES + ",window_rewriter";
+    /** The last ignores the order in {@code row_number(ORDER BY x) OVER ()} on a stored table. */
+    private static final String DISABLED_OPTIMIZERS = Databases.WRITTEN_SQL_DISABLES + ",window_rewriter";
 
     /** In UTC, on all cores, with each view computed once. */
     public static ReferenceRun of(Path input, Map<String, String> variables, Map<String, Long> lastNumbers) {
@@ -78,17 +78,22 @@ public record ReferenceRun(
         List<Path> folders = List.of(input.toRealPath(), links.resolve("input"), links.resolve("published"), out);
         int line = 1;
         ReckonException.Kind kind = ReckonException.Kind.USAGE;
-        try (Session session = new Session(
-                Databases.open(new Databases.Settings(threads, 0, spill, timeZone, folders, DISABLED_OPTIMIZERS)))) {
+        try (Session session = new Session(Databases.open(
+                        new Databases.Settings(threads, 0, spill, timeZone, folders, DISABLED_OPTIMIZERS)));
+                Session empty = session.another(timeZone)) {
             List<Definition> definitions = Script.parse(sql);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;
             Set<String> mentioned = Definition.mentionedIn(definitions);
-            session.setVariables(variables);
-            session.execute(nextNumber());
+            for (Session each : List.of(session, empty)) {
+                each.setVariables(variables);
+                each.execute(nextNumber());
+            }
+            ReferenceStatements statements =
+                    new ReferenceStatements(session, empty, spec -> read(session, spec, links));
             for (Definition definition : definitions) {
                 line = definition.line();
-                execute(session, definition, links, viewsOnce && mentioned.contains(definition.key()));
+                statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
             }
             return write(session, out);
         } catch (Refusal refusal) {
@@ -105,29 +110,6 @@ public record ReferenceRun(
         return "CREATE TEMP MACRO next_number(series, n) AS CAST(n + CASE WHEN series IS NULL"
                 + " THEN CAST(concat('the series of next_number is NULL', series) AS BIGINT)" + last
                 + " ELSE 0 END AS BIGINT)";
-    }
-
-    private static void execute(Session session, Definition definition, Path links, boolean once) {
-        String body = definition
-                .body()
-                .text(new FileReads(session)
-                        .in(definition).stream()
-                                .map(read -> read.replaceWith(read(session, read.spec(), links)))
-                                .toList());
-        session.execute(
-                switch (definition.kind()) {
-                    case MACRO -> definition.createMacro(body);
-                    case CHECK -> "CREATE OR REPLACE TEMP TABLE \"last check\" AS " + definition.select(body);
-                    case TABLE -> create("TABLE", definition, body);
-                    case TEMP_TABLE -> create("TEMP TABLE", definition, body);
-                    case VIEW -> create(once ? "TEMP TABLE" : "VIEW", definition, body);
-                });
-    }
-
-    private static String create(String kind, Definition definition, String body) {
-        return "CREATE " + (definition.replaces() ? "OR REPLACE " : "") + kind + " " + Sql.identifier(definition.name())
-                + (definition.columns().isEmpty() ? "" : "(" + Sql.commas(definition.columns(), Sql::identifier) + ")")
-                + " AS " + body;
     }
 
     private static String read(Session session, SourceSpec spec, Path links) {

@@ -67,6 +67,12 @@ final class Restrictions {
                 throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
             }
             String function = Nodes.function(node);
+            if (function.equals("bitstring_agg")
+                    && node.path("children").size() == 1
+                    && node.path("function_data").path("min").path("is_null").asBoolean(true)) {
+                throw new Refusal(
+                        "bitstring_agg needs its bounds, as in bitstring_agg(i, 0, 999): DuckDB would take them from whatever it knows of the files");
+            }
             if (Nodes.type(node).equals("LOGICAL_GET")
                     ? !TABLE_FUNCTIONS.contains(function)
                     : !function.isEmpty() && ENVIRONMENT.matcher(function).matches()) {

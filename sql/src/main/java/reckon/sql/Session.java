@@ -10,11 +10,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.PlanningThread;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
@@ -87,6 +87,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
     List<@Nullable String> column(String sql) {
         try (Statement statement = connection.createStatement()) {
             statement.setQueryTimeout(querySeconds);
+            PlanningThread.whenAbandoned(() -> cancel(statement));
             List<@Nullable String> values = new ArrayList<>();
             try (ResultSet rows = statement.executeQuery(sql)) {
                 while (rows.next()) {
@@ -95,9 +96,17 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
             }
             return values;
         } catch (SQLTimeoutException _) {
-            throw new Refusal("computing a constant takes more than " + querySeconds + " s");
+            throw new Refusal("binding the statement or computing a constant takes more than " + querySeconds + " s");
         } catch (SQLException e) {
             throw refusal(e);
+        }
+    }
+
+    private static void cancel(Statement statement) {
+        try {
+            statement.cancel();
+        } catch (SQLException _) {
+            // It has ended already.
         }
     }
 
@@ -118,7 +127,15 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
     }
 
     private JsonNode serialized(String call, String query, int line) {
-        String text = Objects.requireNonNullElse(column("SELECT " + call).getFirst(), "");
+        long limit = Limits.PLAN_BYTES + Limits.PLAN_BYTES_PER_CHARACTER * query.length();
+        String text = column("SELECT CASE WHEN strlen(tree) <= " + limit + " THEN tree END FROM (SELECT coalesce("
+                        + call + ", '') AS tree)")
+                .getFirst();
+        if (text == null) {
+            throw new Refusal(
+                    line,
+                    "the statement grows too large when its macros and aliases are written out; compute a part of it in an earlier view");
+        }
         if (text.isEmpty()) {
             throw new Refusal(
                     line,

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
+import reckon.plan.WindowCall;
 
 /**
  * Writes a tree of operators as one SELECT for DuckDB, with exactly the plan's types. Columns are named by
@@ -64,7 +66,12 @@ public final class SqlWriter {
             case Rel.Project r -> "SELECT " + Sql.commas(r.assignments(), this::assignment) + from(r.input());
             case Rel.Join r -> new JoinWriter(r, query(r.left()), query(r.right()), expressions).write();
             case Rel.Aggregate r -> aggregate(r);
-            case Rel.Window r -> new WindowWriter(r, expressions).write(query(r.input()));
+            case Rel.Window r ->
+                new WindowWriter(r, expressions)
+                        .write(EqualValues.inOrderFor(
+                                Lists.map(r.calls(), WindowCall::call),
+                                r.input().columns(),
+                                query(r.input())));
             case Rel.Dedup r ->
                 "SELECT *" + from(r.input()) + " QUALIFY row_number() OVER ("
                         + WindowWriter.totalSpecification(r.keys(), WindowWriter.withTies(r.orderBy(), r.ties()))
@@ -121,7 +128,8 @@ public final class SqlWriter {
                                 .map(call -> as(expressions.aggregate(call, call.orderBy(), false, ""), call.result())))
                 .toList();
         return "SELECT " + (results.isEmpty() ? "count(*) >= 0 AS nothing" : String.join(", ", results))
-                + from(aggregate.input())
+                + " FROM ("
+                + EqualValues.inOrderFor(aggregate.calls(), aggregate.input().columns(), query(aggregate.input())) + ")"
                 + (aggregate.keys().isEmpty() ? "" : " GROUP BY " + names(aggregate.keys()));
     }
 

@@ -79,8 +79,9 @@ final class StatementBinder {
             session.execute(definition.createMacro(body.text(sources)));
             return;
         }
-        JsonNode plan = plan(definition, body.text(sources));
+        JsonNode plan = planWithWholeConstants(definition, body.text(sources));
         Restrictions.checkPlan(plan);
+
         names.noteReads(definition, plan);
         List<String> columns = Nodes.list(plan, "expressions").stream()
                 .map(StatementBinder::declaration)
@@ -107,6 +108,21 @@ final class StatementBinder {
         } catch (Refusal e) {
             throw Restrictions.explain(e, query);
         }
+    }
+
+    /** DuckDB computes the constant arguments of many functions as it binds, so their casts are in no plan. */
+    private JsonNode planWithWholeConstants(Definition definition, String query) {
+        JsonNode plan = plan(definition, query);
+        Stream<String> texts = Stream.concat(
+                settings.variables().values().stream(),
+                definition.body().tokens().stream().map(Token::text));
+        if (texts.noneMatch(WholeText::isDoubtful)) {
+            return plan;
+        }
+        String select = definition.select(query);
+        WrittenCasts.checkLiterals(plan, select);
+        String guarded = WrittenCasts.withConstantsGuarded(session, select, definition.line());
+        return guarded.equals(select) ? plan : session.plan(WrittenCasts.named(guarded, plan), definition.line());
     }
 
     private Fragment.Edit standIn(FileReads.FileRead read) {

@@ -48,12 +48,22 @@ public final class Types {
                 field -> field.at(0).text());
     }
 
-    /** A STRUCT or a MAP with other types in it. */
+    /** The same type with other types in it. */
     static Type withChildren(Type type, List<Type> children) {
-        if (type.kind() == Kind.MAP) {
-            return map(children);
-        }
-        return struct(isTuple(type) ? "TUPLE" : "STRUCT", fieldNames(type), children);
+        return switch (type.kind()) {
+            case LIST -> Type.listOf(children.getFirst());
+            case ARRAY ->
+                array(
+                        children.getFirst(),
+                        type.sql().substring(type.children().getFirst().sql().length()));
+            case MAP -> map(children);
+            case STRUCT -> isTuple(type) ? tuple(children) : struct(fieldNames(type), children);
+            default -> type;
+        };
+    }
+
+    static Type tuple(List<Type> fields) {
+        return new Type(Kind.STRUCT, "TUPLE(" + Sql.commas(fields, Type::sql) + ")", 0, 0, fields);
     }
 
     static JsonNode declared(JsonNode expression) {
@@ -87,11 +97,10 @@ public final class Types {
             case "TIME WITH TIME ZONE", "TIME_TZ" -> Type.of(Kind.TIMETZ);
             case "TIMESTAMP_SEC" -> Type.of(Kind.TIMESTAMP_S);
             case "LIST" -> Type.listOf(read(details.path("child_type"), bareNull));
-            case "ARRAY" -> {
-                Type element = read(details.path("child_type"), bareNull);
-                String sql = element.sql() + "[" + details.path("size").asInt(0) + "]";
-                yield new Type(Kind.ARRAY, sql, 0, 0, List.of(element));
-            }
+            case "ARRAY" ->
+                array(
+                        read(details.path("child_type"), bareNull),
+                        "[" + details.path("size").asInt(0) + "]");
             case "MAP" -> map(read(details.path("child_type"), bareNull).children());
             case "STRUCT", "TUPLE" -> struct(id, details, bareNull);
             default ->
@@ -103,6 +112,10 @@ public final class Types {
         };
     }
 
+    private static Type array(Type element, String size) {
+        return new Type(Kind.ARRAY, element.sql() + size, 0, 0, List.of(element));
+    }
+
     private static Type map(List<Type> entry) {
         return new Type(Kind.MAP, "MAP(" + Sql.commas(entry, Type::sql) + ")", 0, 0, entry);
     }
@@ -112,17 +125,17 @@ public final class Types {
         if (fields.isEmpty()) {
             throw new Untranslatable("a STRUCT without fields");
         }
-        return struct(
-                id,
-                Lists.map(fields, field -> Nodes.text(field, "first")),
-                Lists.map(fields, field -> read(field.path("second"), bareNull)));
+        List<Type> types = Lists.map(fields, field -> read(field.path("second"), bareNull));
+        return id.equals("TUPLE")
+                ? tuple(types)
+                : struct(Lists.map(fields, field -> Nodes.text(field, "first")), types);
     }
 
-    private static Type struct(String id, List<String> names, List<Type> fields) {
+    private static Type struct(List<String> names, List<Type> fields) {
         List<String> spellings = IntStream.range(0, fields.size())
-                .mapToObj(i -> (id.equals("TUPLE") ? "" : Sql.identifier(names.get(i)) + " ")
-                        + fields.get(i).sql())
+                .mapToObj(
+                        i -> Sql.identifier(names.get(i)) + " " + fields.get(i).sql())
                 .toList();
-        return new Type(Kind.STRUCT, id + "(" + String.join(", ", spellings) + ")", 0, 0, fields);
+        return new Type(Kind.STRUCT, "STRUCT(" + String.join(", ", spellings) + ")", 0, 0, fields);
     }
 }

@@ -14,7 +14,7 @@ class SessionTest {
         try (Session session = new Session(Databases.open(), 1)) {
             assertThatThrownBy(() -> session.evaluate("SELECT max(hash(i)) FROM range(1000000000000000) t(i)"))
                     .isInstanceOf(Refusal.class)
-                    .hasMessage("computing a constant takes more than 1 s");
+                    .hasMessage("binding the statement or computing a constant takes more than 1 s");
             assertThat(session.evaluate("1 + 1")).isEqualTo("2");
         }
     }

@@ -31,7 +31,7 @@ final class Workbench implements AutoCloseable {
 
     Workbench(Path folder) throws SQLException {
         this.folder = folder;
-        this.stock = open(Databases.UNEVEN_AVERAGES);
+        this.stock = open(Databases.WRITTEN_SQL_DISABLES);
         this.planned = open(Databases.PLANNED_SQL_DISABLES);
         stock.setVariables(SETTINGS.variables());
         stock.execute("CREATE MACRO next_number(series, n) AS CAST(n AS BIGINT)");

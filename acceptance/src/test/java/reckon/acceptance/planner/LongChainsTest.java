@@ -8,6 +8,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,5 +95,15 @@ class LongChainsTest {
                     .hasMessageContaining("too late");
             return assertThat(end.join()).hasCauseInstanceOf(CancellationException.class);
         });
+    }
+
+    @Test
+    void aliasesThatDoubleAreRefused() {
+        String doubling = IntStream.range(0, 16)
+                .mapToObj(n -> ", v%1$d + v%1$d AS v%2$d".formatted(n, n + 1))
+                .collect(Collectors.joining());
+        assertThatThrownBy(() -> engine.plan(
+                        START + "CREATE TABLE o AS SELECT v AS v0" + doubling + " FROM s0", InProcess.OPTIONS))
+                .hasMessageContaining("grows too large");
     }
 }

@@ -50,6 +50,9 @@ class EqualValuesTest {
                 "SELECT x, row_number() OVER (PARTITION BY x), lag(x) OVER (ORDER BY x) FROM t",
                 "SELECT k, min(x) OVER (PARTITION BY k), first_value(x) OVER (ORDER BY x) FROM t",
                 "FROM t INTERSECT FROM t",
+                "SELECT k, list(DISTINCT x), string_agg(DISTINCT x, ' '), histogram(x) FROM t GROUP BY k",
+                "SELECT min(x, 3), max(x, 1), quantile_disc(x, [0.1, 0.9]), median(x), mode(x) FROM t",
+                "SELECT k, list(DISTINCT x) OVER (), mode(x) OVER (PARTITION BY k), median(x) OVER () FROM t",
                 "SELECT x FROM t LIMIT 25%"
             })
     void arrivalDoesNotShow(String query) {
@@ -63,6 +66,12 @@ class EqualValuesTest {
     void arrivalDoesNotPlacePeersInAFrameThatExcludesThem(String exclusion) {
         String query = "SELECT k, x, count(*) OVER (ORDER BY k ROWS 1 PRECEDING EXCLUDE " + exclusion + ") FROM t";
         assertThat(text("backwards", "odd", query)).isEqualTo(text("forwards", "odd", query));
+    }
+
+    @Test
+    void arrivalDoesNotBreakTheTiesOfFill() {
+        String query = "SELECT k, x, fill(x) OVER (ORDER BY k) FROM (FROM t UNION ALL SELECT 2, NULL)";
+        assertThat(text("backwards", "odd + k * k", query)).isEqualTo(text("forwards", "odd + k * k", query));
     }
 
     @Test

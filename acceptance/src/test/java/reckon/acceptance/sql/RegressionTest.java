@@ -310,4 +310,37 @@ class RegressionTest {
         assertThat(run.uses(Rel.Opaque.class)).isFalse();
         assertThat(run.uses(Rel.AssignRange.class)).isTrue();
     }
+
+    @Test
+    void theReferenceRefusesALeftJoinOfArrays() {
+        String sql = pipeline(
+                "CREATE TABLE result AS SELECT pair FROM t LEFT JOIN (SELECT i * 2 AS j, array_value(i, 7) AS pair FROM t) ON i = j");
+        assertThatThrownBy(() -> engine.check(sql, SPREAD)).hasMessageContaining("cast the array to a list");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " LIMIT 100 PERCENT"})
+    void aFieldIsPrintedAsItIsSpelt(String limit) {
+        String query =
+                "SELECT to_json({Id: i}) AS a, to_json({id: i}) AS b, [{iD: i}]::VARCHAR AS c, [{ID: i}]::VARCHAR AS d FROM t WHERE i = 1"
+                        + limit;
+        assertThat(rows(query)).containsExactly("{\"Id\":1},{\"id\":1},[{'iD': 1}],[{'ID': 1}]");
+        engine.check(pipeline("CREATE TABLE result AS " + query), SPREAD);
+    }
+
+    @Test
+    void aNanKeepsItsSignInATableFunction() {
+        assertThat(rows("SELECT signbit(x) FROM repeat('-nan'::DOUBLE, 1) r(x)"))
+                .containsExactly("true");
+        assertThat(rows("SELECT signbit(x) FROM unnest(['-nan'::FLOAT, 'nan']) r(x)"))
+                .containsExactly("false", "true");
+    }
+
+    @Test
+    void aBitStringNeedsItsBoundsBeforeTheRun() {
+        assertThat(rows("SELECT bit_count(bitstring_agg(k, 0, 9)) FROM t")).containsExactly("6");
+        assertThatThrownBy(() -> engine.plan(
+                        pipeline("CREATE TABLE result AS SELECT bit_count(bitstring_agg(k)) FROM t"), SPREAD))
+                .hasMessageContaining("needs its bounds");
+    }
 }

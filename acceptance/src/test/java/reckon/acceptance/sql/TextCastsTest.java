@@ -1,0 +1,158 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.planner.InProcess;
+import reckon.sql.ReferenceRun;
+
+/** A cast reads all of a text or fails, wherever it stands. */
+class TextCastsTest {
+    private static final String AFTERNOON = "2027-01-04 03:15:00 PM";
+    private static final String CLEAN = "2027-01-04 15:15:00.5";
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("t", 1, "SELECT '' AS nothing, TIMESTAMP '" + CLEAN + "' AS moment");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    /** The text is the column s, and the constant {@code @}. */
+    private static String pipeline(String query, String text) {
+        return """
+                CREATE MACRO moment_of(x) AS CAST(x AS TIMESTAMP);
+                CREATE VIEW t AS SELECT nothing || @ AS s, moment FROM 't/*.parquet';
+                CREATE TABLE result AS %s""".formatted(query).replace("@", "'" + text + "'");
+    }
+
+    private static List<String> rows(InProcess.Run run) {
+        return RunningCluster.rows("SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TIMESTAMP    | 2027-01-04 03:15:00 PM            | null
+            TIMESTAMP    | 2027-01-04 23:30:00 Europe/Berlin | null
+            TIMESTAMP    | 2027-01-04 23:30:00+02            | null
+            TIMESTAMP_NS | 2027-01-04 23:30:00 EST           | null
+            TIMESTAMP_S  | 2027-01-04 23:30:00 BC            | null
+            TIMESTAMP    | 2027-01-04T23:30:00Z              | 2027-01-04 23:30:00
+            TIMESTAMP    | 2027-01-04 23:30:00.25 UTC        | 2027-01-04 23:30:00.25
+            TIMESTAMP    | 2027-01-04 23:30:00+00:00         | 2027-01-04 23:30:00
+            TIMESTAMP    | 2027/1/4 3:15                     | 2027-01-04 03:15:00
+            TIMESTAMP    | -infinity                         | -infinity
+            TIMESTAMPTZ  | 04/01/27 10:00:00                 | null
+            DATE         | 04/01/27                          | null
+            DATE         | 2027-01-04 23:30:00 tomorrow      | null
+            DATE         | 2027-01-04 23:30:00+02            | 2027-01-04
+            DATE         | 0044-03-15 (BC)                   | 0044-03-15 (BC)
+            TIME         | 03:15:00 PM                       | null
+            TIME         | 3:15:0PM                          | null
+            TIME         | 03:15:00,5                        | null
+            TIME         | 03:15:00-04:00:00                 | null
+            TIME         | 2027-01-04 03:15:00               | 03:15:00
+            TIMETZ       | 03:15:00+02 PM                    | null
+            TIMETZ       | 03:15:00+02:30                    | 03:15:00+02:30
+            INTERVAL     | 03:15:00 2 days                   | null
+            INTERVAL     | 1 day 03:15:00 ago                | null
+            INTERVAL     | 1 day ago                         | -1 day
+            INTERVAL     | 1 day -100:15:00.5                | 1 day -100:15:00.5
+            """)
+    void aTextIsReadWholeOrNotAtAll(String type, String text, String value) {
+        String sql =
+                pipeline("SELECT TRY_CAST(s AS #), TRY(trim(s)::#), TRY_CAST(@ AS #) FROM t".replace("#", type), text);
+        assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(String.join(",", value, value, value));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT CAST(s AS TIMESTAMP), moment::DATE, NULL::DATE FROM t",
+                "SELECT 'é', (s || '')::DATETIME::TIME, CASE WHEN s > '' THEN s END::TIME, [s][1]::TIMESTAMP(3) FROM t",
+                "SELECT s::TIMESTAMP, count(*) FROM t GROUP BY CAST(s AS TIMESTAMP)",
+                "SELECT date(s) FROM t",
+                "SELECT moment_of(s) FROM t",
+                "SELECT to_json(s)::TIMESTAMP FROM t",
+                "SELECT list_transform([s], x -> x::TIMESTAMP) FROM t",
+                "SELECT TIMESTAMP @",
+                "SELECT hour(@::TIMESTAMP), hour(TIMESTAMP @)",
+                "SELECT hour(trim(@)::TIMESTAMP)",
+                "SELECT date_diff('hour', moment, @) FROM t",
+                "SELECT CAST(@ AS TIMESTAMP)",
+                "FROM t WHERE moment >= @",
+                "FROM t WHERE moment IN (@, '2027-01-01')",
+                "FROM t WHERE moment BETWEEN '2027-01-01' AND @",
+                "SELECT coalesce(NULL::TIMESTAMP, @), greatest(moment, @) FROM t",
+                "FROM generate_series(@::TIMESTAMP, TIMESTAMP '2027-01-05', INTERVAL 1 DAY)",
+                "SELECT s::TIMESTAMP, moment::DATE FROM t LIMIT 100 PERCENT",
+                "FROM t WHERE moment >= @ LIMIT 100 PERCENT"
+            })
+    void theEngineAndTheReferenceFailAlike(String query, @TempDir Path out) {
+        engine.check(pipeline(query, CLEAN), InProcess.OPTIONS);
+        String sql = pipeline(query, AFTERNOON);
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContainingAll("not wholly", AFTERNOON);
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
+                .hasMessageContainingAll("not wholly", AFTERNOON);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s = moment",
+                "[s, NULL]::TIMESTAMP[]",
+                "array_value([s])::TIMESTAMP[][1]",
+                "('[' || s || ']')::TIMESTAMP[]",
+                "{'n': 1, 'at': s, 'other': moment}::STRUCT(\"AT\" TIMESTAMP, other DATE, n BIGINT)",
+                "(s, [s])::STRUCT(a VARCHAR, b TIME[])",
+                "MAP {s: s}::MAP(VARCHAR, TIMESTAMP)",
+                "to_json({'at': s, 'n': 1})::STRUCT(\"at\" TIMESTAMP, n INTEGER)",
+                "json_transform_strict(to_json({'date': [s]}), '{\"date\": [\"TIMESTAMP\"]}')"
+            })
+    void implicitAndNestedCastsFail(String value) {
+        String query = "SELECT " + value + " AS v FROM t";
+        engine.check(pipeline(query, CLEAN), InProcess.OPTIONS);
+        assertThatThrownBy(() -> engine.run(pipeline(query, AFTERNOON), InProcess.OPTIONS))
+                .hasMessageContainingAll("not wholly", AFTERNOON);
+    }
+
+    @Test
+    void aConstantAttemptGivesNullInAnArgument() {
+        assertThat(rows(engine.check(
+                        pipeline("SELECT hour(TRY_CAST(@ AS TIMESTAMP)), moment::DATE FROM t", AFTERNOON),
+                        InProcess.OPTIONS)))
+                .containsExactly("null,2027-01-04");
+    }
+
+    @Test
+    void aNestedAttemptGivesNullForThatText() {
+        String query = "SELECT TRY_CAST([s] AS TIME[]), json_transform(to_json([s]), '[\"TIMESTAMP\"]') FROM t";
+        assertThat(rows(engine.run(pipeline(query, AFTERNOON), InProcess.OPTIONS)))
+                .containsExactly("[NULL],[NULL]");
+    }
+
+    @Test
+    void aStatementThatRunsWholeIsRefusedWhereItsCastCannotBeGuarded() {
+        assertThatThrownBy(
+                        () -> engine.run(pipeline("FROM t WHERE s = moment LIMIT 5 PERCENT", CLEAN), InProcess.OPTIONS))
+                .hasMessageContaining("split it into two");
+    }
+}
