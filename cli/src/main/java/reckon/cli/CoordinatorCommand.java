@@ -98,11 +98,17 @@ final class CoordinatorCommand implements Callable<Integer> {
 
     @Command(
             name = "recover",
-            description = "Restarts a ledger that cannot form a majority safely, and catches it up from the warehouse.")
-    int recover(@Mixin ClusterOptions cluster, @Mixin Printer printer) throws IOException {
+            description =
+                    "Restarts a ledger that has no safe majority, fences out any other, and catches it up from the warehouse.")
+    int recover(
+            @Option(names = "--accept-loss", description = "Go on although the warehouse is empty or an older copy.")
+                    boolean acceptLoss,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
         JsonNode answer = cluster.with(REPAIR_PATIENCE, client -> {
             forceFirstThatAnswers(client);
-            return client.post("/v1/coordinators/catch-up", Map.of());
+            return client.post("/v1/coordinators/catch-up", Map.of("accept_loss", acceptLoss));
         });
         printer.print(
                 answer,

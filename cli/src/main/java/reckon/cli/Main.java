@@ -39,6 +39,7 @@ public final class Main {
             StatusCommand.class,
             OutputCommand.class,
             CancelCommand.class,
+            VoidCommand.class,
             RetireCommand.class,
             SeriesCommand.class,
             ClusterCommand.class,

@@ -55,7 +55,7 @@ final class StatusCommand implements Callable<Integer> {
                     known.map(ClusterView.Node::blocked).orElse(false)));
         }
         view.nodes().stream()
-                .filter(node -> !coordinators.contains(node.address()) && node.alive())
+                .filter(node -> !coordinators.contains(node.address()) && (node.alive() || node.waitingFor() != null))
                 .filter(node ->
                         processes.stream().noneMatch(process -> process.id().equals(node.id())))
                 .forEach(nodes::add);
@@ -64,11 +64,12 @@ final class StatusCommand implements Callable<Integer> {
 
     private static String describe(ClusterView view) {
         List<String> lines = new ArrayList<>();
+        view.warehouseProblem().ifPresent(problem -> lines.add("Nothing can be published: " + problem));
         lines.add("Nodes");
         for (ClusterView.Node node : view.nodes()) {
-            String state = !node.alive()
-                    ? "down"
-                    : node.leader() ? "leader" : Objects.requireNonNullElse(node.waitingFor(), "up");
+            String state = node.leader() && node.alive()
+                    ? "leader"
+                    : Objects.requireNonNullElse(node.waitingFor(), node.alive() ? "up" : "down");
             lines.add(String.format(
                     Locale.ROOT, "  %-16s %-22s %s", node.id(), Objects.requireNonNullElse(node.address(), ""), state));
         }

@@ -78,7 +78,8 @@ public final class Client {
     }
 
     public static boolean hasEnded(JsonNode run) {
-        return List.of("published", "failed").contains(run.path("state").asString());
+        return List.of("published", "failed", "void", "missing")
+                .contains(run.path("state").asString());
     }
 
     public static String runPath(String key) {

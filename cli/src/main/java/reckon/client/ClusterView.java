@@ -16,10 +16,16 @@ import tools.jackson.databind.JsonNode;
  * @param error why there is no majority; runs and series are then empty
  */
 public record ClusterView(
-        boolean majority, @Nullable String error, List<Node> nodes, JsonNode runs, JsonNode refusals, JsonNode series) {
+        boolean majority,
+        @Nullable String error,
+        List<Node> nodes,
+        JsonNode runs,
+        JsonNode refusals,
+        JsonNode series,
+        @Nullable JsonNode warehouse) {
     private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
-    /** @param waitingFor what keeps a coordinator from taking part */
+    /** @param waitingFor what keeps it from taking part */
     public record Node(
             String id,
             String role,
@@ -71,7 +77,8 @@ public record ClusterView(
                 nodes,
                 status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
                 status.has("refusals") ? status.get("refusals") : ApiJson.MAPPER.createArrayNode(),
-                status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode());
+                status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode(),
+                status.get("warehouse"));
     }
 
     public Optional<Node> node(String id) {
@@ -79,7 +86,12 @@ public record ClusterView(
     }
 
     public ClusterView withNodes(List<Node> newNodes) {
-        return new ClusterView(majority, error, newNodes, runs, refusals, series);
+        return new ClusterView(majority, error, newNodes, runs, refusals, series, warehouse);
+    }
+
+    /** Why nothing can be published. */
+    public Optional<String> warehouseProblem() {
+        return Optional.ofNullable(warehouse).map(known -> known.path("problem").asString(null));
     }
 
     private static CompletableFuture<Node> ask(Endpoint endpoint) {

@@ -38,9 +38,13 @@ final class Readiness {
                 }
             }
             ClusterView view = ClusterView.of(cluster.client(Duration.ZERO));
-            Optional<NodeProcess> late =
-                    nodes.stream().filter(node -> !isReady(node, view)).findFirst();
+            // Workers wait for the warehouse, and the operator needs the coordinators to mend it.
+            Optional<String> problem = view.warehouseProblem();
+            Optional<NodeProcess> late = nodes.stream()
+                    .filter(node -> !isReady(node, view) && (problem.isEmpty() || !isKeptOut(node, view)))
+                    .findFirst();
             if (late.isEmpty()) {
+                problem.ifPresent(text -> System.err.println("reckon: nothing can be published: " + text));
                 return;
             }
             // Only when all have started and none can go on is there nothing to wait for.
@@ -62,6 +66,11 @@ final class Readiness {
                                 && node.waitingFor() == null
                                 && process.lastPid().equals(Optional.ofNullable(node.pid())))
                         .isPresent();
+    }
+
+    private static boolean isKeptOut(NodeProcess process, ClusterView view) {
+        return process.role().equals("worker")
+                && view.node(process.id()).map(ClusterView.Node::waitingFor).isPresent();
     }
 
     private static ReckonException failure(NodeProcess node, String what) {

@@ -40,7 +40,7 @@ final class Admissions {
 
     private static Reply attach(Command.Admit admit, Run run) {
         if (run.retention() != Retention.KEPT) {
-            return Refused.retired(run.key());
+            return run.state() == State.VOID ? Refused.isVoid(run.key()) : Refused.retired(run.key());
         }
         String replaces = admit.profile().replaces();
         if (replaces != null && !replaces.equals(run.profile().replaces())) {
@@ -122,7 +122,7 @@ final class Admissions {
     private List<Run> rivals(List<Run> runs, RunProfile profile) {
         List<Run> replaced = book.published().lineFrom(profile.replaces());
         return runs.stream()
-                .filter(run -> run.state() != State.FAILED && !replaced.contains(run))
+                .filter(run -> run.state() != State.FAILED && run.state() != State.VOID && !replaced.contains(run))
                 .toList();
     }
 }

@@ -15,6 +15,7 @@ import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
+import reckon.plan.WarehouseMark;
 
 /** The ledger's contents. {@link LedgerState} holds the rules by which they change. */
 final class Book implements LedgerView {
@@ -26,8 +27,11 @@ final class Book implements LedgerView {
             List<Run> runs,
             SortedMap<String, Execution> executions,
             List<Publication> unpublished,
-            List<Refusal> refusals) {
+            List<Refusal> refusals,
+            SortedMap<String, Remake> remakes,
+            @Nullable WarehouseMark warehouse) {
         Stored {
+            remakes = Objects.requireNonNullElse(remakes, Collections.emptySortedMap());
             refusals = Objects.requireNonNullElse(refusals, List.of());
         }
     }
@@ -41,6 +45,8 @@ final class Book implements LedgerView {
     private final Map<String, Execution> executions = new LinkedHashMap<>();
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
     private final List<Refusal> refusals = new ArrayList<>();
+    private final SortedMap<String, Remake> remakes = new TreeMap<>();
+    private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
 
     /** Made from the runs when it is next needed. */
@@ -61,6 +67,8 @@ final class Book implements LedgerView {
         }
         stored.unpublished().forEach(this::awaitPublication);
         refusals.addAll(stored.refusals());
+        remakes.putAll(stored.remakes());
+        warehouse = stored.warehouse();
     }
 
     Stored stored() {
@@ -71,7 +79,9 @@ final class Book implements LedgerView {
                 runs(),
                 new TreeMap<>(executions),
                 unpublished(),
-                refusals());
+                refusals(),
+                new TreeMap<>(remakes),
+                warehouse);
     }
 
     void advanceTo(long index) {
@@ -94,16 +104,16 @@ final class Book implements LedgerView {
             runsById.remove(earlier);
             executions.remove(earlier);
             unpublished.remove(earlier);
+            remakes.remove(earlier);
         }
         Run before = runsById.put(run.id(), run);
         if (run.state().isCommitted() || (before != null && before.state().isCommitted())) {
             published = null;
         }
-        if (!run.state().isUndecided()) {
+        if (!run.state().isUndecided() && run.state() != Run.State.COMMITTED) {
             executions.remove(run.id());
-        }
-        if (run.state() == Run.State.PUBLISHED) {
             unpublished.remove(run.id());
+            remakes.remove(run.id());
         }
         return run;
     }
@@ -114,6 +124,14 @@ final class Book implements LedgerView {
 
     void awaitPublication(Publication publication) {
         unpublished.put(publication.receipt().runId(), publication);
+    }
+
+    void noteRemake(String runId, @Nullable Remake remake) {
+        remakes.compute(runId, (_, _) -> remake);
+    }
+
+    void bind(WarehouseMark mark) {
+        warehouse = mark;
     }
 
     void note(Refusal refusal) {
@@ -157,7 +175,26 @@ final class Book implements LedgerView {
     public List<Run> undecided() {
         return executions.keySet().stream()
                 .map(id -> Objects.requireNonNull(runsById.get(id)))
+                .filter(run -> run.state().isUndecided())
                 .toList();
+    }
+
+    @Override
+    public Optional<Remake> remake(String runId) {
+        return Optional.ofNullable(remakes.get(runId));
+    }
+
+    @Override
+    public List<Run> remaking() {
+        return remakes.keySet().stream()
+                .filter(id -> Remake.UNDER_WAY.equals(remakes.get(id)))
+                .map(id -> Objects.requireNonNull(runsById.get(id)))
+                .toList();
+    }
+
+    @Override
+    public Optional<WarehouseMark> warehouse() {
+        return Optional.ofNullable(warehouse);
     }
 
     @Override
@@ -200,10 +237,18 @@ final class Book implements LedgerView {
     public List<Receipt> unknownOf(List<Receipt> receipts) {
         return receipts.stream()
                 .filter(receipt -> runById(receipt.runId())
-                        .filter(run -> run.state().isCommitted())
-                        .filter(run -> run.retention() != Retention.KEPT || receipt.retention() == Retention.KEPT)
+                        .filter(run -> knows(run, receipt))
                         .isEmpty())
                 .toList();
+    }
+
+    private static boolean knows(Run run, Receipt receipt) {
+        return run.state() == Run.State.VOID
+                || switch (receipt.retention()) {
+                    case KEPT -> run.state().isCommitted();
+                    case RETIRING, RETIRED -> run.state().isCommitted() && run.retention() != Retention.KEPT;
+                    case VOID -> false;
+                };
     }
 
     @Override
@@ -215,7 +260,7 @@ final class Book implements LedgerView {
         return switch (run.state()) {
             case QUEUED, RUNNING, COMMITTED -> RunFate.OPEN;
             case PUBLISHED -> RunFate.PUBLISHED;
-            case FAILED -> RunFate.FAILED;
+            case FAILED, VOID -> RunFate.FAILED;
         };
     }
 

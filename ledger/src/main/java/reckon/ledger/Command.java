@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
 import reckon.plan.night.Night;
 
 /** One change to the ledger. The names of these records and of their components are a stored format. */
@@ -25,7 +26,7 @@ public sealed interface Command {
      *
      * @param digest of the SQL, the variables and the input files
      * @param deadlineMillis since the epoch, or 0 for none; the leader enforces it
-     * @param plan opaque, of any size, and kept until the run is committed or fails
+     * @param plan opaque, of any size, and kept until the run is visible or fails
      * @param seen the sorted ids of the runs that {@code published/} showed to the plan
      */
     record Admit(
@@ -119,8 +120,28 @@ public sealed interface Command {
     /** A user's wish to end a run that is not committed. Answered by {@link Reply.Changed}. */
     record Cancel(String key) implements Command {}
 
-    /** Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}. */
-    record MarkPublished(String runId) implements Command {}
+    /**
+     * Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}.
+     *
+     * @param mark where the warehouse's logbook stood then; null in stored format 1
+     */
+    record MarkPublished(String runId, @Nullable WarehouseMark mark) implements Command {}
+
+    /**
+     * Starts the execution after this one for a committed run whose files are lost. Its steps are those of any run, but
+     * {@link Publish} only replaces the files, and {@link Fail} only ends the try. Answered by {@link Reply.Changed}.
+     */
+    record MakeAgain(String runId, long term, int execution) implements Step {}
+
+    /** Notes that the warehouse has recorded a committed run as void. Answered by {@link Reply.Changed}. */
+    record MarkVoid(String runId, WarehouseMark mark) implements Command {}
+
+    /**
+     * Notes that this ledger has taken a warehouse over.
+     *
+     * @param series as the warehouse knows them
+     */
+    record Bind(WarehouseMark mark, SortedMap<String, Long> series) implements Command {}
 
     /**
      * Hides a committed run from the runs that start later, so that its files can go. Answered by {@link Reply.Changed}.

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
-import reckon.ledger.Run.State;
 import reckon.plan.Receipt;
 
 /**
@@ -24,6 +23,7 @@ public final class LedgerState {
     private final Admissions admissions;
     private final RunSteps steps;
     private final Retirements retirements;
+    private final Unpublished unpublished;
 
     public LedgerState() {
         this(new Book());
@@ -33,7 +33,8 @@ public final class LedgerState {
         this.book = book;
         turns = new Turns(book);
         admissions = new Admissions(book, turns);
-        steps = new RunSteps(book, admissions);
+        unpublished = new Unpublished(book);
+        steps = new RunSteps(book, admissions, unpublished);
         retirements = new Retirements(book);
     }
 
@@ -58,7 +59,9 @@ public final class LedgerState {
             case Command.Refuse refuse -> admissions.refuse(refuse.refusal(), entries);
             case Command.Step step -> steps.apply(step, term, entries);
             case Command.Cancel cancel -> cancel(cancel.key());
-            case Command.MarkPublished mark -> markPublished(mark.runId());
+            case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
+            case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark());
+            case Command.Bind bind -> bind(bind);
             case Command.Retire retire -> retirements.retire(retire.key(), retire.forget());
             case Command.MarkRetired mark -> retirements.markRetired(mark.runId());
             case Command.StartSeries start -> startSeries(start.name(), start.last());
@@ -76,11 +79,15 @@ public final class LedgerState {
                 .orElseGet(() -> new Refused(Reason.NO_SUCH_RUN, "There is no run with key '" + key + "'"));
     }
 
-    private Reply markPublished(String runId) {
-        return book.runById(runId)
-                .filter(run -> run.state().isCommitted())
-                .<Reply>map(run -> new Reply.Changed(book.put(run.in(State.PUBLISHED, run.result()))))
-                .orElseGet(() -> new Refused(Reason.WRONG_STATE, "Run " + runId + " is not committed"));
+    private Reply bind(Command.Bind bind) {
+        // One that comes late must not take the ledger back behind a later takeover.
+        if (book.warehouse()
+                .filter(known -> known.epoch() >= bind.mark().epoch())
+                .isEmpty()) {
+            book.bind(bind.mark());
+            bind.series().forEach(book::advanceSeries);
+        }
+        return new Reply.Done();
     }
 
     private Reply startSeries(String name, long last) {

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
+import reckon.plan.WarehouseMark;
 
 /** Reads of the ledger as of the last applied entry. What they return never changes. */
 public interface LedgerView {
@@ -13,6 +14,9 @@ public interface LedgerView {
     String ledgerId();
 
     long appliedIndex();
+
+    /** The latest entry of its warehouse that this ledger has noted. Empty until it has taken one over. */
+    Optional<WarehouseMark> warehouse();
 
     /** The latest run of a key. */
     Optional<Run> run(String key);
@@ -39,11 +43,17 @@ public interface LedgerView {
     /** The latest submissions that were turned away, oldest first. */
     List<Refusal> refusals();
 
-    /** Present while the run is queued or running. */
+    /** Present while the run is queued, running or committed. */
     Optional<Execution> execution(String runId);
 
     /** The committed runs that are not known to be visible, in the order in which they must become so. */
     List<Publication> unpublished();
+
+    /** Present if a committed run's files are lost. */
+    Optional<Remake> remake(String runId);
+
+    /** The committed runs whose files are being made again. */
+    List<Run> remaking();
 
     /** The last number of every series. */
     SortedMap<String, Long> series();

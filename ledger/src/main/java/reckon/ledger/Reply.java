@@ -35,6 +35,13 @@ public sealed interface Reply {
             return " To correct that run, give a new key and --replaces '" + key + "'.";
         }
 
+        public static Refused isVoid(String key) {
+            return new Refused(
+                    Reason.KEY_TAKEN,
+                    "Run '%s' is void: it billed nothing, and its key and numbers stay used. Submit the night under a new key."
+                            .formatted(key));
+        }
+
         public static Refused retired(String key) {
             return new Refused(
                     Reason.KEY_TAKEN,

@@ -33,7 +33,7 @@ final class Retirements {
 
     Reply markRetired(String runId) {
         return book.runById(runId)
-                .filter(run -> run.retention() != Retention.KEPT)
+                .filter(run -> run.retention() != Retention.KEPT && run.state().isCommitted())
                 .<Reply>map(run -> new Reply.Changed(book.put(run.with(Retention.RETIRED))))
                 .orElseGet(() -> new Refused(Reason.WRONG_STATE, "Run " + runId + " is not being retired"));
     }

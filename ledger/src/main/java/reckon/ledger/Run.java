@@ -39,7 +39,9 @@ public record Run(
         RUNNING,
         COMMITTED,
         PUBLISHED,
-        FAILED;
+        FAILED,
+        /** Committed, never visible, and given up by an operator. */
+        VOID;
 
         public boolean isCommitted() {
             return this == COMMITTED || this == PUBLISHED;
@@ -95,12 +97,12 @@ public record Run(
                 receipt.drawsNumbers(),
                 receipt.admittedAtMillis(),
                 0,
-                State.PUBLISHED,
+                receipt.retention() == Retention.VOID ? State.VOID : State.PUBLISHED,
                 0,
                 0,
                 new Result(receipt.drawn(), receipt.summary(), ""),
                 receipt.profile(),
-                receipt.retention() == Retention.KEPT ? Retention.KEPT : Retention.RETIRING);
+                receipt.retention() == Retention.RETIRED ? Retention.RETIRING : receipt.retention());
     }
 
     /** @param seriesEnds where the series stood after it */

@@ -17,8 +17,10 @@ import reckon.plan.Receipt;
 final class RunSteps {
     private final Book book;
     private final Admissions admissions;
+    private final Unpublished unpublished;
 
-    RunSteps(Book book, Admissions admissions) {
+    RunSteps(Book book, Admissions admissions, Unpublished unpublished) {
+        this.unpublished = unpublished;
         this.book = book;
         this.admissions = admissions;
     }
@@ -29,7 +31,9 @@ final class RunSteps {
             return new Refused(Reason.NO_SUCH_RUN, "There is no run " + step.runId());
         }
         Run run = book.put(found.plus(0, entries));
-        if (step instanceof Command.Publish && run.state().isCommitted()) {
+        if (step instanceof Command.Publish publish
+                && run.state().isCommitted()
+                && unlessExecuting(run, publish.execution()) != null) {
             return new Reply.Changed(run);
         }
         if (step.term() != entryTerm) {
@@ -37,11 +41,14 @@ final class RunSteps {
                     Reason.STALE_TERM, "Decided in term %d, but logged in term %d".formatted(step.term(), entryTerm));
         }
         return switch (step) {
+            case Command.Fail fail when isRemaking(run) -> unpublished.failRemake(run, fail.error());
             case Command.Fail fail -> fail(run, fail.error(), fail.summary());
             case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution());
+            case Command.Publish publish when isRemaking(run) -> unpublished.remade(run, publish);
             case Command.Publish publish -> publish(run, publish);
+            case Command.MakeAgain again -> unpublished.remake(run, again.execution());
         };
     }
 
@@ -49,7 +56,7 @@ final class RunSteps {
         if (run.state().isCommitted()) {
             return new Refused(Reason.ALREADY_COMMITTED, "Run '" + run.key() + "' is already committed");
         }
-        if (run.state() == State.FAILED) {
+        if (!run.state().isUndecided()) {
             return new Reply.Changed(run);
         }
         return new Reply.Changed(book.put(run.in(State.FAILED, Run.Result.failure(error, summary))));
@@ -126,7 +133,7 @@ final class RunSteps {
     }
 
     private @Nullable Refused unlessExecuting(Run run, int number) {
-        if (run.state() != State.RUNNING) {
+        if (run.state() != State.RUNNING && !isRemaking(run)) {
             return new Refused(Reason.WRONG_STATE, "Run '%s' is %s".formatted(run.key(), run.state()));
         }
         int current = executionOf(run).number();
@@ -135,6 +142,10 @@ final class RunSteps {
                 : new Refused(
                         Reason.STALE_EXECUTION,
                         "Run '%s' is in execution %d, not %d".formatted(run.key(), current, number));
+    }
+
+    private boolean isRemaking(Run run) {
+        return book.remake(run.id()).equals(Optional.of(Remake.UNDER_WAY));
     }
 
     private Execution executionOf(Run run) {

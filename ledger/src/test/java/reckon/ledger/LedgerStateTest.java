@@ -40,9 +40,10 @@ class LedgerStateTest {
                 .containsExactly(State.COMMITTED, 1, 3);
         assertThat(committed.result().drawn()).isEqualTo(Map.of("INV", new Numbers(1, 41, true)));
         assertThat(view.unpublished()).extracting(Publication::files).containsExactly(FILES);
-        assertThat(view.execution(run.id())).isEmpty();
+        assertThat(view.undecided()).isEmpty();
 
-        apply(new Command.MarkPublished(run.id()));
+        apply(new Command.MarkPublished(run.id(), null));
+        assertThat(view.execution(run.id())).isEmpty();
         assertThat(view.run("night")).contains(committed.in(State.PUBLISHED, committed.result()));
         assertThat(view.unpublished()).isEmpty();
     }

@@ -38,7 +38,7 @@ class ReplicaTest {
                 new Command.Admit("failed", "e", false, false, 1, 0, new byte[0]),
                 new Command.Admit("cancelled", "f", false, false, 1, 0, new byte[0]),
                 new Command.Publish("id-3-1", 1, 0, ten, ten, files, "{\"tasks\":1}"),
-                new Command.MarkPublished("id-3-1"),
+                new Command.MarkPublished("id-3-1", null),
                 new Command.Publish("id-4-1", 1, 0, new TreeMap<>(Map.of("INV", 20L)), ten, files, "{}"),
                 new Command.Restart("id-5-1", 1, 0),
                 new Command.Agree("id-5-1", 1, 1, List.of(item), List.of("lost")),
@@ -69,7 +69,8 @@ class ReplicaTest {
                 .toList();
         Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_1.resolve("snapshot")));
         for (Replica stored : List.of(replay(entries), fromSnapshot)) {
-            assertThat(stored.snapshot()).isEqualTo(replay(entriesOf(history())).snapshot());
+            Replica today = replay(entriesOf(history()));
+            assertThat(stored.view().unpublished()).isEqualTo(today.view().unpublished());
             assertThat(stored.view().series()).isEqualTo(Map.of("INV", 30L, "CRN", 3L));
             assertThat(stored.view().runs())
                     .extracting(run -> run.key() + " " + run.state())
@@ -81,6 +82,12 @@ class ReplicaTest {
                             "queued QUEUED",
                             "failed FAILED",
                             "cancelled FAILED");
+
+            // Format 1 dropped a run's plan at its commit, and today's does once the run is visible.
+            byte[] visible = entriesOf(List.of(new Command.MarkPublished("id-4-1", null)))
+                    .getFirst();
+            List.of(stored, today).forEach(one -> one.apply(entries.size(), 1, ByteBuffer.wrap(visible)));
+            assertThat(stored.snapshot()).isEqualTo(today.snapshot());
         }
     }
 

@@ -65,7 +65,7 @@ final class Scripted {
     void publish(String key) {
         assertThat(commit(key)).isInstanceOf(Reply.Changed.class);
         receipts.add(view().unpublished().getLast().receipt());
-        apply(new Command.MarkPublished(run(key).id()));
+        apply(new Command.MarkPublished(run(key).id(), null));
     }
 
     void publish(String key, RunProfile profile) {

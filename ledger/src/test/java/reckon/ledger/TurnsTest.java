@@ -27,7 +27,7 @@ class TurnsTest {
         ledger.commit("monday");
         assertThat(ledger.view().obstacleOf(tuesday)).isPresent();
 
-        ledger.apply(new Command.MarkPublished(ledger.run("monday").id()));
+        ledger.apply(new Command.MarkPublished(ledger.run("monday").id(), null));
         assertThat(ledger.view().obstacleOf(tuesday)).isEmpty();
         assertThat(ledger.commit("tuesday")).isInstanceOf(Reply.Refused.class);
 
@@ -97,7 +97,7 @@ class TurnsTest {
             }
             Run run = open.get(random.nextInt(open.size()));
             if (run.state() == Run.State.COMMITTED) {
-                ledger.apply(new Command.MarkPublished(run.id()));
+                ledger.apply(new Command.MarkPublished(run.id(), null));
             } else if (random.nextInt(20) == 0) {
                 ledger.apply(new Command.Cancel(run.key()));
             } else if (run.state() == RUNNING) {

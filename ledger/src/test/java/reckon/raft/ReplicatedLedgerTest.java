@@ -66,12 +66,15 @@ class ReplicatedLedgerTest {
             cluster.wipe(wiped);
             byte[] plan = new byte[20 << 20];
             new Random(1).nextBytes(plan);
-            Reply admitted = cluster.commit(new Command.Admit("night", "a", true, false, 0, 0, plan));
-            String runId = ((Reply.Admitted) admitted).run().id();
+            Reply large = cluster.commit(new Command.Admit("large", "b", true, false, 0, 0, plan));
+            String largeId = ((Reply.Admitted) large).run().id();
             assertThat(cluster.leader()
-                            .<byte[]>read(
-                                    view -> view.execution(runId).orElseThrow().plan()))
+                            .<byte[]>read(view ->
+                                    view.execution(largeId).orElseThrow().plan()))
                     .isEqualTo(plan);
+            cluster.commit(new Command.Cancel("large"));
+            Reply admitted = cluster.commit(new Command.Admit("night", "a", true, false, 0, 0, new byte[1]));
+            String runId = ((Reply.Admitted) admitted).run().id();
             List<OutputFile> files = IntStream.range(0, 50_000)
                     .mapToObj(i -> new OutputFile("lines", "/staged/" + runId + "/" + i + ".parquet", i, i))
                     .toList();

@@ -10,13 +10,27 @@ public record ClusterStatus(
         List<Worker> workers,
         List<RunStatus> runs,
         List<Refusal> refusals,
-        SortedMap<String, Long> series) {
+        SortedMap<String, Long> series,
+        Warehouse warehouse) {
+    /**
+     * @param id null until the ledger has taken the warehouse over
+     * @param problem why nothing can be published
+     */
+    public record Warehouse(
+            String address,
+            @Nullable String id,
+            long epoch,
+            @Nullable String problem) {}
+
     /** One of the latest submissions that were turned away, also under a key that has a run. */
     public record Refusal(String key, String submitted, String error) {}
 
     public record Coordinator(String id, String address, boolean leader) {}
 
-    /** @param attempts those that it is running or about to run */
+    /**
+     * @param attempts those that it is running or about to run
+     * @param waitingFor why it is kept out
+     */
     public record Worker(
             String id,
             String machine,
@@ -26,7 +40,8 @@ public record ClusterStatus(
             long pid,
             String dir,
             boolean alive,
-            int attempts) {}
+            int attempts,
+            @Nullable String waitingFor) {}
 
     /**
      * One coordinator as it describes itself, with or without a majority.

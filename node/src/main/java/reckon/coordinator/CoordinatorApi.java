@@ -27,6 +27,7 @@ import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport;
+import reckon.plan.WarehouseMark;
 import reckon.protocol.WorkerInfo;
 import reckon.raft.Standing;
 import reckon.schedule.WorkerView;
@@ -99,9 +100,7 @@ record CoordinatorApi(
                                 CoordinatorConfig.addressOf(member).toString(),
                                 member.id().equals(config.id())))
                         .toList(),
-                leader.scheduler().workers().stream()
-                        .map(CoordinatorApi::worker)
-                        .toList(),
+                workers(leader.scheduler()),
                 listed(leader, read.runs(), underWay),
                 read.refusals().stream()
                         .map(refusal -> new ClusterStatus.Refusal(
@@ -110,7 +109,17 @@ record CoordinatorApi(
                                         .toString(),
                                 refusal.error()))
                         .toList(),
-                read.series());
+                read.series(),
+                warehouse(leader.publisher()));
+    }
+
+    private ClusterStatus.Warehouse warehouse(Publisher publisher) {
+        Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
+        return new ClusterStatus.Warehouse(
+                services.warehouseAddress(),
+                mark.map(WarehouseMark::warehouseId).orElse(null),
+                mark.map(WarehouseMark::epoch).orElse(0L),
+                publisher.problem().orElse(null));
     }
 
     /** One for each key. A submission that is being planned takes the place of its key's failed run. */
@@ -147,7 +156,20 @@ record CoordinatorApi(
         return services.majority().read(view -> view.run(key)).flatMap(leader.views()::detail);
     }
 
-    private static ClusterStatus.Worker worker(WorkerView view) {
+    private static List<ClusterStatus.Worker> workers(SchedulerHost scheduler) {
+        List<ClusterStatus.Worker> workers = new ArrayList<>();
+        scheduler.workers().forEach(view -> workers.add(worker(view, null)));
+        scheduler.keptOut().all().forEach(out -> {
+            workers.removeIf(worker -> worker.id().equals(out.worker().id()) && !worker.alive());
+            if (workers.stream()
+                    .noneMatch(worker -> worker.id().equals(out.worker().id()))) {
+                workers.add(worker(new WorkerView(out.worker(), false, 0), "kept out, since " + out.cause()));
+            }
+        });
+        return workers;
+    }
+
+    private static ClusterStatus.Worker worker(WorkerView view, @Nullable String waitingFor) {
         WorkerInfo info = view.worker();
         return new ClusterStatus.Worker(
                 info.id(),
@@ -158,7 +180,8 @@ record CoordinatorApi(
                 info.pid(),
                 info.dir(),
                 view.alive(),
-                view.attempts());
+                view.attempts(),
+                waitingFor);
     }
 
     private static RunStatus submit(Leadership leader, Request request) {
@@ -240,6 +263,7 @@ record CoordinatorApi(
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `last`"));
         leader.publisher().requireInStep();
         services.majority().require(new Command.StartSeries(request.argument(), last));
+        leader.publisher().recordNewSeries();
         return Map.of(request.argument(), last);
     }
 }

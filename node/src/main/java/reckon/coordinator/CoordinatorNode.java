@@ -16,6 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.ApiServer;
 import reckon.api.Route;
+import reckon.gate.GateMessage;
 import reckon.ledger.Command;
 import reckon.ledger.Reply;
 import reckon.net.Receiver;
@@ -56,7 +57,7 @@ public final class CoordinatorNode implements AutoCloseable {
         Transport transport = new Transport(
                 Ports.forWorkers(config.address()),
                 identity,
-                List.of(Message.class, SiteMessage.class),
+                List.of(Message.class, SiteMessage.class, GateMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
         FileUtils.deleteQuietly(scratch.toFile());
@@ -161,7 +162,8 @@ public final class CoordinatorNode implements AutoCloseable {
 
         @Override
         public boolean takes(Role sender, Object message) {
-            return sender == Role.COORDINATOR || !(message instanceof Message.Stranded);
+            return sender == Role.COORDINATOR
+                    || !(message instanceof Message.Stranded || message instanceof GateMessage.Welcome);
         }
 
         @Override
@@ -175,6 +177,8 @@ public final class CoordinatorNode implements AutoCloseable {
             }
             if (message instanceof Message report) {
                 leadership.ifPresent(leader -> leader.scheduler().onMessage(report));
+            } else if (message instanceof GateMessage.KeptOut report) {
+                leadership.ifPresent(leader -> leader.scheduler().keptOut().heard(report));
             } else {
                 sites.onMessage((SiteMessage) message);
             }

@@ -32,17 +32,27 @@ import reckon.warehouse.Staging;
 final class Decisions implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Decisions.class);
     private static final Duration RETRY = Duration.ofMillis(100);
+    /** A run whose files keep vanishing fails in this execution, or a later one. */
+    private static final int LAST_EXECUTION = 2;
+
     private static final Duration LONGEST_OUTAGE = Duration.ofSeconds(90);
 
     private final Majority majority;
+    private final Publisher publisher;
     private final long term;
     private final Path scratch;
     private final Function<PipelineRequest, InputVersions> versions;
     private volatile boolean closed;
 
-    Decisions(Majority majority, long term, Path scratch, Function<PipelineRequest, InputVersions> versions) {
+    Decisions(
+            Majority majority,
+            Publisher publisher,
+            long term,
+            Path scratch,
+            Function<PipelineRequest, InputVersions> versions) {
         this.versions = versions;
         this.majority = majority;
+        this.publisher = publisher;
         this.term = term;
         this.scratch = scratch;
     }
@@ -74,10 +84,15 @@ final class Decisions implements AutoCloseable {
         String runId = active.run().id();
         Thread.ofPlatform().name("commit").daemon().start(() -> {
             try {
-                insist(publication(active, reports, work), reply -> {
-                    if (reply instanceof Reply.Refused refused) {
-                        fail(runId, refused.message(), active.figures(work));
-                    }
+                Command.Publish publish = publication(active, reports, work);
+                long startMillis = System.currentTimeMillis();
+                publisher.confirm(runId, publish.files()).ifPresent(missing -> {
+                    LOG.info(
+                            "Run {}: looking for its {} files took {} ms",
+                            runId,
+                            publish.files().size(),
+                            System.currentTimeMillis() - startMillis);
+                    conclude(active, publish, missing, work);
                 });
             } catch (RuntimeException e) {
                 fail(
@@ -88,12 +103,32 @@ final class Decisions implements AutoCloseable {
         });
     }
 
+    private void conclude(
+            ActiveRun active, Command.Publish publish, List<TaskReport.OutputFile> missing, RunFigures work) {
+        String runId = active.run().id();
+        if (missing.isEmpty()) {
+            insist(publish, reply -> {
+                if (reply instanceof Reply.Refused refused) {
+                    fail(runId, refused.message(), active.figures(work));
+                }
+            });
+        } else if (active.execution().number() < LAST_EXECUTION) {
+            LOG.warn("Run {} starts again: {}", runId, LostFiles.describe(missing));
+            restart(active);
+        } else {
+            fail(
+                    runId,
+                    LostFiles.describe(missing) + ". Check that every worker writes to the cluster's warehouse.",
+                    active.figures(work));
+        }
+    }
+
     @Override
     public void close() {
         closed = true;
     }
 
-    private Command.Step publication(ActiveRun active, List<TaskReport> reports, RunFigures work) {
+    private Command.Publish publication(ActiveRun active, List<TaskReport> reports, RunFigures work) {
         var drawn = SeriesTally.count(
                 reports.stream().flatMap(report -> report.drawn().stream()).toList());
         List<TaskReport.OutputFile> files = new ArrayList<>();

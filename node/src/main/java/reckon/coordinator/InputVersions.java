@@ -37,6 +37,13 @@ record InputVersions(Records records, InputFiles input) {
                     "The copies of " + path + " differ, and the run has read parts of more than one."
                             + " Remove the wrong one, or copy the file again.");
         });
+        if (active.run().state().isCommitted()) {
+            // It is being made again, and keeps the record that it was committed with.
+            changedSince(active.run(), pinned).ifPresent(path -> {
+                throw new ReckonException(ReckonException.Kind.DATA, path + " has changed since the commit");
+            });
+            return night;
+        }
         byte[] bytes = record.encode();
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
         records.create(name, bytes);

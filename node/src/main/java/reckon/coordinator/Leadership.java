@@ -3,8 +3,8 @@ package reckon.coordinator;
 /** What a coordinator runs only while it leads. Each term has its own. */
 record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admission, RunViews views) {
     static Leadership begin(Services services, long term) {
-        Publisher publisher = new Publisher(services.majority(), services.warehouse(), services.changes());
-        SchedulerHost scheduler = new SchedulerHost(services, term, publisher::isInStep);
+        Publisher publisher = new Publisher(services, term);
+        SchedulerHost scheduler = new SchedulerHost(services, term, publisher);
         publisher.start();
         scheduler.start();
         Admission admission = new Admission(services, publisher, scheduler);

@@ -19,6 +19,7 @@ final class Majority {
 
     private final String self;
     private final ReplicatedLedger ledger;
+    private long nextOfferNanos = System.nanoTime();
 
     Majority(String self, ReplicatedLedger ledger) {
         this.self = self;
@@ -27,6 +28,14 @@ final class Majority {
 
     ReplicatedLedger ledger() {
         return ledger;
+    }
+
+    /** Across terms, so that a trouble which all coordinators share does not keep the leadership spinning. */
+    synchronized void handOverAtMostEvery(Duration pause) {
+        if (System.nanoTime() - nextOfferNanos >= 0) {
+            nextOfferNanos = System.nanoTime() + pause.toNanos();
+            var _ = ledger.handOver();
+        }
     }
 
     /** What this member has applied, which may be stale. */

@@ -9,14 +9,19 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
 import reckon.raft.Outcome;
 import reckon.warehouse.Warehouse;
 
@@ -27,6 +32,13 @@ final class Publisher implements AutoCloseable {
     private static final Duration COLLECTION = Duration.ofSeconds(2);
     /** Another coordinator may reach a warehouse that this one cannot. */
     private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(15);
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+    /** Looking for missing runs reads every manifest, and may take a hundredth of the time. */
+    private static final int IDLE_FACTOR = 100;
+    /** A run that is published this soon after its files were confirmed needs no second look. */
+    private static final Duration FRESH = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
     private static final String NO_ANSWER = "the warehouse does not answer";
@@ -40,16 +52,25 @@ final class Publisher implements AutoCloseable {
 
     private final HangWatch hangs;
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
-    private volatile @Nullable List<Receipt> unknownRuns;
+    private final Map<String, Long> confirmedNanos = new ConcurrentHashMap<>();
+    private final MissingRuns missingRuns;
+    private final Custody custody;
+    private final long term;
+    private volatile @Nullable LostFiles lostFiles;
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
-    private long lastSuccessNanos = System.nanoTime();
+    private volatile long lastSuccessNanos = System.nanoTime();
+    private long nextLookNanos = System.nanoTime();
+    private long nextAuditNanos = System.nanoTime();
 
-    Publisher(Majority majority, Warehouse warehouse, Changes changes) {
-        this.majority = majority;
-        this.warehouse = warehouse;
-        this.changes = changes;
-        hangs = new HangWatch(HAND_OVER_AFTER, warehouse::checkWritable, this::onHang);
+    Publisher(Services services, long term) {
+        majority = services.majority();
+        warehouse = services.warehouse();
+        changes = services.changes();
+        this.term = term;
+        missingRuns = new MissingRuns(services);
+        custody = new Custody(services, missingRuns);
+        hangs = new HangWatch(HAND_OVER_AFTER, () -> warehouse.records().exists("probe"), this::onHang);
     }
 
     void start() {
@@ -64,28 +85,114 @@ final class Publisher implements AutoCloseable {
         thread.execute(this::work);
     }
 
-    /** Whether the ledger is known to hold every run that the warehouse does. Until then no run may start. */
+    /** Whether the warehouse is known to be this ledger's, and neither ahead of it nor behind. Else no run may start. */
     boolean isInStep() {
-        List<Receipt> unknown = unknownRuns;
-        return unknown != null && unknown.isEmpty();
+        return custody.isInStep();
     }
 
     /** Blocks for a moment at most. */
     void requireInStep() {
-        var _ = changes.await(Majority.TIMEOUT, () -> unknownRuns != null || trouble != null);
+        var _ = changes.await(Majority.TIMEOUT, () -> custody.standing().isPresent() || trouble != null);
         if (!isInStep()) {
             // A leader that was deposed meanwhile would take its successor's runs for unknown ones.
             majority.apply(new Command.NoOp());
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "the ledger is not known to be current: " + obstacle().orElse(NO_ANSWER));
+                    "the ledger is not known to be current: " + problem().orElse(NO_ANSWER));
         }
     }
 
-    /** Blocks, but not past the end of this term, so that a client of a hanging warehouse is sent to the next leader. */
+    /** Blocks. It also looks whether the warehouse is still this ledger's. */
     void checkPlaceOf(String key) {
+        withinTerm(() -> {
+            verify();
+            warehouse.checkPlaceOf(key);
+        });
+    }
+
+    /**
+     * Those of a finished run's files that are not really there. Blocks until the warehouse has answered and is this
+     * ledger's, however long that takes, and is empty if the term or the run ends first.
+     */
+    Optional<List<OutputFile>> confirm(String runId, List<OutputFile> files) {
+        AtomicReference<List<OutputFile>> missing = new AtomicReference<>();
+        while (missing.get() == null
+                && !isClosed()
+                && majority.read(view -> view.execution(runId)).isPresent()) {
+            try {
+                hangs.watch(() -> {
+                    if (custody.verify()) {
+                        missing.set(warehouse.missing(runId, files));
+                    }
+                });
+            } catch (ReckonException e) {
+                if (e.kind() == ReckonException.Kind.DATA) {
+                    throw e;
+                }
+                onFailure(e);
+            } catch (NotLeaderException e) {
+                onFailure(e);
+            }
+            var _ = changes.await(BETWEEN_LOOKS, () -> missing.get() != null || isClosed());
+        }
+        long now = System.nanoTime();
+        confirmedNanos.values().removeIf(then -> now - then > FRESH.toNanos());
+        if (List.of().equals(missing.get())) {
+            confirmedNanos.put(runId, now);
+        }
+        return Optional.ofNullable(missing.get());
+    }
+
+    /** Blocks until the warehouse has every series that the ledger was told to start. */
+    void recordNewSeries() {
+        withinTerm(() -> {
+            do {
+                verify();
+            } while (!custody.recordNewSeries());
+        });
+    }
+
+    /** Gives up a committed run that is not visible. Blocks. */
+    void makeVoid(Run run) {
+        withinTerm(() -> {
+            while (majority.readFresh(view -> view.runById(run.id()))
+                    .filter(now -> now.state() == Run.State.VOID)
+                    .isEmpty()) {
+                verify();
+                custody.makeVoid(firstUnpublished(run));
+            }
+        });
+    }
+
+    private Receipt firstUnpublished(Run wanted) {
+        List<Receipt> waiting = majority.read(LedgerView::unpublished).stream()
+                .map(Publication::receipt)
+                .toList();
+        if (waiting.stream().noneMatch(receipt -> receipt.runId().equals(wanted.id()))) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' is not committed and waiting for the warehouse, so it cannot be made void."
+                            .formatted(wanted.key()));
+        }
+        if (!waiting.getFirst().runId().equals(wanted.id())) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' only waits behind '%s'. Settle that one first."
+                            .formatted(wanted.key(), waiting.getFirst().key()));
+        }
+        return waiting.getFirst();
+    }
+
+    private void verify() {
+        if (!custody.verify()) {
+            requireInStep();
+        }
+    }
+
+    /** Not past the end of this term, so that a client of a hanging warehouse is sent to the next leader. */
+    private void withinTerm(Runnable call) {
         CompletableFuture<Void> check = CompletableFuture.runAsync(
-                () -> hangs.watch(() -> warehouse.checkPlaceOf(key)),
+                () -> hangs.watch(call),
                 Thread.ofPlatform().name("warehouse-check").daemon()::start);
         var _ = check.whenComplete((_, _) -> changes.signal());
         var _ = changes.await(LONGEST_CHECK, () -> check.isDone() || isClosed());
@@ -99,14 +206,22 @@ final class Publisher implements AutoCloseable {
         }
     }
 
+    /** What is wrong with the warehouse as a whole. */
+    Optional<String> problem() {
+        return custody.problem().or(() -> Optional.ofNullable(trouble));
+    }
+
     /** Why committed runs do not become visible. */
     Optional<String> obstacle() {
-        List<Receipt> unknown = unknownRuns;
-        if (unknown != null && !unknown.isEmpty()) {
-            return Optional.of("the warehouse holds runs that this ledger does not know, such as '"
-                    + unknown.getFirst().key() + "'; `reckon coordinator recover` catches the ledger up");
-        }
-        return Optional.ofNullable(trouble);
+        return problem().or(() -> Optional.ofNullable(lostFiles).flatMap(LostFiles::obstacle));
+    }
+
+    Custody custody() {
+        return custody;
+    }
+
+    MissingRuns missingRuns() {
+        return missingRuns;
     }
 
     /** An earlier leader may have called a run published, and this one must not call it committed again. Blocks. */
@@ -117,15 +232,6 @@ final class Publisher implements AutoCloseable {
     /** Present if this leader has seen the run become visible. */
     Optional<Long> visibleAtMillis(String runId) {
         return Optional.ofNullable(visibleAtMillis.get(runId));
-    }
-
-    /** Teaches the ledger the published runs that it lacks, and returns how many they were. Blocks. */
-    int catchUp() {
-        List<Receipt> unknown = findUnknownRuns();
-        majority.require(new Command.CatchUp(unknown));
-        unknownRuns = List.of();
-        changes.signal();
-        return unknown.size();
     }
 
     boolean isClosed() {
@@ -140,40 +246,69 @@ final class Publisher implements AutoCloseable {
     }
 
     private void work() {
+        boolean wasInStep = isInStep();
         try {
             hangs.watch(this::publishAll);
-            trouble = null;
-            lastSuccessNanos = System.nanoTime();
         } catch (RuntimeException e) {
             onFailure(e);
         }
-        if (!hasWorked) {
+        if (custody.standing().orElse(null) instanceof Custody.Standing.Unseen) {
+            majority.handOverAtMostEvery(HAND_OVER_AFTER.multipliedBy(2));
+        }
+        if (!hasWorked || wasInStep != isInStep()) {
+            problem().ifPresent(problem -> LOG.warn("Nothing is published: {}", problem));
             hasWorked = true;
             changes.signal();
         }
     }
 
     private void publishAll() {
-        if (unknownRuns == null) {
-            warehouse.checkWritable();
-            unknownRuns = findUnknownRuns();
-            changes.signal();
+        List<Publication> waiting = majority.read(LedgerView::unpublished).stream()
+                .filter(run -> !visibleAtMillis.containsKey(run.receipt().runId()))
+                .toList();
+        boolean looks = trouble != null || custody.standing().isEmpty() || System.nanoTime() - nextLookNanos >= 0;
+        if (looks) {
+            long startNanos = System.nanoTime();
+            var _ = custody.verify();
+            nextLookNanos = System.nanoTime()
+                    + Math.max(BETWEEN_LOOKS.toNanos(), isInStep() ? 0 : System.nanoTime() - startNanos);
         }
-        if (isInStep()) {
-            majority.read(LedgerView::unpublished).forEach(this::publish);
+        boolean allVisible = isInStep() && waiting.stream().allMatch(this::publish);
+        if (allVisible) {
+            lostFiles = null;
+        }
+        if (looks) {
+            var _ = custody.recordNewSeries();
+            trouble = null;
+            lastSuccessNanos = System.nanoTime();
         }
     }
 
-    private List<Receipt> findUnknownRuns() {
-        List<Receipt> receipts = warehouse.receipts();
-        return majority.read(view -> view.unknownOf(receipts));
-    }
-
-    private void publish(Publication publication) {
+    /** Returns whether the run is visible. */
+    private boolean publish(Publication publication) {
         Receipt receipt = publication.receipt();
-        if (!visibleAtMillis.containsKey(receipt.runId())) {
-            long startMillis = System.currentTimeMillis();
-            warehouse.publish(publication);
+        long startMillis = System.currentTimeMillis();
+        Long confirmed = confirmedNanos.remove(receipt.runId());
+        boolean isFresh = confirmed != null && System.nanoTime() - confirmed < FRESH.toNanos();
+        LostFiles lost = Optional.ofNullable(lostFiles)
+                .filter(known -> known.concerns(receipt))
+                .orElse(null);
+        if (!isFresh && lost != null && !lost.isWorthALook()) {
+            return false;
+        }
+        if (!isFresh && warehouse.find(receipt.key()).isEmpty()) {
+            List<OutputFile> missing = warehouse.missing(receipt.runId(), publication.files());
+            if (!missing.isEmpty() && custody.verify()) {
+                lost = lost == null ? new LostFiles(majority, term, receipt) : lost;
+                lostFiles = lost;
+                lost.found(missing);
+            }
+            if (!missing.isEmpty()) {
+                return false;
+            }
+        }
+        Optional<WarehouseMark> mark = custody.record(publication);
+        if (mark.isPresent()) {
             visibleAtMillis.put(receipt.runId(), System.currentTimeMillis());
             changes.signal();
             LOG.info(
@@ -182,14 +317,15 @@ final class Publisher implements AutoCloseable {
                     receipt.runId(),
                     publication.files().size(),
                     System.currentTimeMillis() - startMillis);
-            markPublished(receipt.runId());
+            markPublished(new Command.MarkPublished(receipt.runId(), mark.get()));
         }
+        return mark.isPresent();
     }
 
-    private void markPublished(String runId) {
-        var _ = majority.submit(new Command.MarkPublished(runId)).thenAccept(outcome -> {
+    private void markPublished(Command.MarkPublished note) {
+        var _ = majority.submit(note).thenAccept(outcome -> {
             if (!(outcome instanceof Outcome.Applied)) {
-                var _ = thread.schedule(() -> markPublished(runId), RETRY.toMillis(), TimeUnit.MILLISECONDS);
+                var _ = thread.schedule(() -> markPublished(note), RETRY.toMillis(), TimeUnit.MILLISECONDS);
             }
         });
     }
@@ -217,9 +353,18 @@ final class Publisher implements AutoCloseable {
         try {
             if (isInStep()) {
                 hangs.watch(() -> warehouse.collect(runId -> majority.read(view -> view.fateOf(runId))));
+                auditNowAndThen();
             }
         } catch (RuntimeException e) {
             LOG.warn("Could not collect staged files: {}", e.toString());
+        }
+    }
+
+    private void auditNowAndThen() {
+        long startNanos = System.nanoTime();
+        if (startNanos - nextAuditNanos >= 0) {
+            hangs.watch(missingRuns::audit);
+            nextAuditNanos = startNanos + IDLE_FACTOR * (System.nanoTime() - startNanos);
         }
     }
 }

@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
+import reckon.api.RunStatus;
 import reckon.ledger.Command;
 import reckon.net.Address;
 import reckon.plan.ReckonException;
@@ -27,6 +29,8 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
         }
     }
 
+    private record CatchUp(@Nullable Boolean acceptLoss) {}
+
     List<Route> routes() {
         return List.of(
                 Route.post(
@@ -36,8 +40,19 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                         _ -> Optional.of(await(services.majority().ledger().recover()))),
                 Route.post(
                         "/v1/coordinators/catch-up",
-                        _ -> Optional.of(Map.of(
-                                "learnt_runs", leadership.get().publisher().catchUp()))));
+                        request -> Optional.of(Map.of("learnt_runs", catchUp(request.bodyAs(CatchUp.class))))),
+                Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())));
+    }
+
+    private int catchUp(CatchUp request) {
+        int learnt = leadership.get().publisher().custody().recover(Boolean.TRUE.equals(request.acceptLoss()));
+        services.changes().signal();
+        return learnt;
+    }
+
+    private Optional<RunStatus> makeVoid(Leadership leader, String key) {
+        services.majority().readFresh(view -> view.run(key)).ifPresent(leader.publisher()::makeVoid);
+        return services.majority().read(view -> view.run(key)).map(leader.views()::status);
     }
 
     private Map<String, Boolean> replace(Replacement change) {

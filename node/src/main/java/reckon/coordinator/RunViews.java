@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
@@ -41,6 +42,7 @@ record RunViews(
             publisher.awaitFirstPass();
         }
         Run.State state = stateOf(run);
+        boolean isMissing = publisher.missingRuns().contains(run);
         Optional<SchedulerHost.Progress> progress =
                 state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
         SortedMap<String, RunStatus.Numbers> series = new TreeMap<>();
@@ -51,13 +53,13 @@ record RunViews(
         return new RunStatus(
                 run.key(),
                 run.id(),
-                state.name().toLowerCase(Locale.ROOT),
+                isMissing ? "missing" : state.name().toLowerCase(Locale.ROOT),
                 state.isCommitted()
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
                 waitingFor(run, state, progress),
-                state == Run.State.FAILED ? run.result().error() : null,
-                state == Run.State.PUBLISHED && run.retention() == Retention.KEPT
+                isMissing ? missing(run) : errorOf(run),
+                state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
                         : null,
                 Instant.ofEpochMilli(run.admittedAtMillis()).toString(),
@@ -75,7 +77,7 @@ record RunViews(
                 services.majority()
                         .read(view -> view.published().replacementOf(run.key()))
                         .orElse(null),
-                run.retention() != Retention.KEPT,
+                run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
@@ -84,6 +86,30 @@ record RunViews(
         Refusal refusal =
                 new Refusal(run.key(), run.admittedAtMillis(), run.result().error());
         return services.majority().read(view -> view.refusals().contains(refusal));
+    }
+
+    private String missing(Run run) {
+        return "It was published, but %s is gone. Restore it, or give the run up with `reckon retire %s --forget`."
+                .formatted(services.warehouse().locationOf(run.key()), run.key());
+    }
+
+    private static @Nullable String errorOf(Run run) {
+        return switch (run.state()) {
+            case QUEUED, RUNNING, COMMITTED, PUBLISHED -> null;
+            case FAILED -> run.result().error();
+            case VOID ->
+                "An operator made it void after its commit, and it billed nothing. Numbers that stay unused: "
+                        + Optional.of(run.result().drawn().entrySet().stream()
+                                        .map(drawn -> "%s %d to %d"
+                                                .formatted(
+                                                        drawn.getKey(),
+                                                        drawn.getValue().first(),
+                                                        drawn.getValue().last()))
+                                        .collect(Collectors.joining(", ")))
+                                .filter(text -> !text.isEmpty())
+                                .orElse("none")
+                        + ".";
+        };
     }
 
     static RunStatus cancelled(Submission submission) {
@@ -146,7 +172,7 @@ record RunViews(
                         .orElse("the scheduler");
             case COMMITTED -> publisher.obstacle().orElse("the warehouse");
             case PUBLISHED -> run.retention() == Retention.RETIRING ? retirementOf(run) : null;
-            case FAILED -> null;
+            case FAILED, VOID -> null;
         };
     }
 }

@@ -16,15 +16,16 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.api.RunStatus;
+import reckon.gate.GateMessage;
+import reckon.gate.KeptOutWorkers;
 import reckon.ledger.Execution;
-import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
@@ -67,15 +68,16 @@ final class SchedulerHost implements AutoCloseable {
     private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
     private final Services services;
     private final Decisions decisions;
-    private final BooleanSupplier mayRun;
+    private final Publisher publisher;
+    private final KeptOutWorkers keptOut = new KeptOutWorkers();
     private Scheduler scheduler;
 
-    /** @param mayRun whether the ledger's runs can be trusted */
-    SchedulerHost(Services services, long term, BooleanSupplier mayRun) {
+    SchedulerHost(Services services, long term, Publisher publisher) {
         this.services = services;
-        this.mayRun = mayRun;
+        this.publisher = publisher;
         decisions = new Decisions(
                 services.majority(),
+                publisher,
                 term,
                 services.scratch(),
                 request -> new InputVersions(
@@ -128,6 +130,10 @@ final class SchedulerHost implements AutoCloseable {
     /** Blocks for a moment, as does {@link #progress}. */
     List<WorkerView> workers() {
         return ask(() -> scheduler.workers());
+    }
+
+    KeptOutWorkers keptOut() {
+        return keptOut;
     }
 
     boolean isAlive(String address) {
@@ -186,16 +192,20 @@ final class SchedulerHost implements AutoCloseable {
     }
 
     private void followLedger() {
-        List<Run> undecided = services.majority().read(LedgerView::undecided);
-        List<String> ids = undecided.stream().map(Run::id).toList();
+        List<Run> open = services.majority()
+                .read(view -> Stream.concat(view.remaking().stream(), view.undecided().stream())
+                        .toList());
+        List<String> ids = open.stream().map(Run::id).toList();
         failing.retainAll(ids);
         for (String runId : List.copyOf(active.keySet())) {
             if (!ids.contains(runId)) {
                 end(runId);
             }
         }
-        for (Run run : undecided) {
-            if (run.deadlineMillis() != 0 && run.deadlineMillis() <= System.currentTimeMillis()) {
+        for (Run run : open) {
+            if (run.state().isUndecided()
+                    && run.deadlineMillis() != 0
+                    && run.deadlineMillis() <= System.currentTimeMillis()) {
                 String waiting = progressNow(run.id())
                         .map(progress -> progress.view().waitingFor())
                         .or(() -> services.majority().read(view -> view.obstacleOf(run)))
@@ -204,7 +214,7 @@ final class SchedulerHost implements AutoCloseable {
                         run.id(),
                         "The deadline " + Instant.ofEpochMilli(run.deadlineMillis())
                                 + " passed while the run waited for " + waiting);
-            } else if (run.state() == Run.State.RUNNING && mayRun.getAsBoolean() && !failing.contains(run.id())) {
+            } else if (run.state() != Run.State.QUEUED && publisher.isInStep() && !failing.contains(run.id())) {
                 services.majority()
                         .read(view -> view.execution(run.id()))
                         .ifPresent(execution -> begin(run, execution));
@@ -285,7 +295,15 @@ final class SchedulerHost implements AutoCloseable {
     private final class HostEffects implements Effects {
         @Override
         public void send(String address, Message message) {
-            services.transport().send(address, message);
+            services.transport()
+                    .send(
+                            address,
+                            message instanceof Message.Invite invite
+                                    ? new GateMessage.Welcome(
+                                            services.warehouseAddress(),
+                                            publisher.custody().mark().orElse(null),
+                                            invite)
+                                    : message);
         }
 
         @Override

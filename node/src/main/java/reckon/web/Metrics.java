@@ -23,7 +23,8 @@ import reckon.api.RunStatus;
 
 /** The cluster's state for Prometheus. Every coordinator can be scraped; only the leader tells of the cluster. */
 public final class Metrics {
-    private static final List<String> STATES = List.of("queued", "running", "committed", "published", "failed");
+    private static final List<String> STATES =
+            List.of("queued", "running", "committed", "published", "failed", "void", "missing");
     /** Each run is a set of time series, so only the latest and the unfinished have any. */
     private static final int LATEST_RUNS = 20;
 
@@ -52,6 +53,10 @@ public final class Metrics {
                 status.workers().stream().filter(ClusterStatus.Worker::alive).toList();
         gauge("workers_alive", "Workers that answer", alive.size());
         gauge("workers_lost", "Workers that were lost lately", status.workers().size() - alive.size());
+        gauge("workers_kept_out", "Of those, the ones that do not see the warehouse", (double) status.workers().stream()
+                .filter(worker -> worker.waitingFor() != null)
+                .count());
+        gauge("warehouse_ok", "1 if runs can be published", status.warehouse().problem() == null ? 1 : 0);
         gauge(
                 "slots",
                 "Slots of the workers that answer",

@@ -19,6 +19,8 @@ import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.exchange.WorkerEffects;
+import reckon.gate.GateMessage;
+import reckon.gate.WorkerGate;
 import reckon.net.Lane;
 import reckon.net.Receiver;
 import reckon.net.Seal;
@@ -58,6 +60,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final Transport transport;
     private final Seal seal;
     private final WorkerCore core;
+    private final WorkerGate gate;
     /** Only the core's thread uses the map. */
     private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
 
@@ -69,6 +72,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
+        families.addLast(GateMessage.class);
         Identity identity = messaging.credentials().identity(Role.WORKER);
         seal = new Seal(identity);
         transport = new Transport(settings.listen(), identity, families, this);
@@ -82,8 +86,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 ProcessHandle.current().pid(),
                 settings.dir().toAbsolutePath().toString());
         core = new WorkerCore(info, settings.coordinators(), nowMillis(), this);
+        gate = new WorkerGate(
+                invite -> onCore(now -> core.receive(invite, List.of(), now)),
+                (leader, cause) -> transport.send(leader, new GateMessage.KeptOut(info, cause)));
         // Before the first heartbeat: building codecs later would stall the thread that makes them.
         Json.prepare(Message.class);
+        Json.prepare(GateMessage.class);
         chores.execute(Work::prepare);
         transport.start();
         var _ = coreThread.scheduleWithFixedDelay(
@@ -132,6 +140,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
     public void onMessage(String from, Object message, List<byte[]> payloads) {
         switch (message) {
             case PeerMessage.Blocks blocks -> storeAndDeliver(blocks, payloads);
+            case GateMessage.Welcome welcome -> gate.onWelcome(welcome);
+            case Message.FromLeader _ when gate.isShut() -> {}
             case Message other -> onCore(now -> core.receive(other, List.of(), now));
             default -> handler.handle(transport, from, message);
         }
@@ -161,6 +171,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void send(String address, Message message) {
         switch (message) {
+            case Message.FromWorker _ when gate.isShut() -> {}
+            // Another leader would not help it.
+            case Message.Knock knock
+            when gate.isShut() -> transport.send(address, new Message.Knock(knock.from(), false));
             case PeerMessage.Ack _ -> transport.reply(address, message);
             // Workers use one lane between them, since each connection costs a handshake for every pair.
             case PeerMessage _, Message.Relay _ -> {
@@ -189,6 +203,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void begin(Order.Begin begin) {
         String run = begin.shape().run();
+        gate.lookAgain();
         works.put(run, CompletableFuture.supplyAsync(() -> Work.decode(seal.open(run, begin.work())), chores));
     }
 

@@ -2,7 +2,7 @@
 
 export interface Run {
   key: string;
-  state: "queued" | "running" | "committed" | "published" | "failed";
+  state: "queued" | "running" | "committed" | "published" | "failed" | "void" | "missing";
   progress: number;
   waiting_for: string | null;
   error?: string;
@@ -31,6 +31,7 @@ export interface Worker {
   slots: number;
   memory_bytes: number;
   alive: boolean;
+  waiting_for?: string;
   attempts: number;
 }
 
@@ -40,6 +41,7 @@ export interface Status {
   runs: Run[];
   refusals: { key: string; submitted: string; error: string }[];
   series: Record<string, number>;
+  warehouse?: { problem?: string };
 }
 
 export interface Edge {

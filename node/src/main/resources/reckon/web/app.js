@@ -41,6 +41,8 @@ async function draw() {
   const status = await get("/v1/status");
   const detail = encodedKey && (await get(`/v1/runs/${encodedKey}/detail`));
   coordinators = status.coordinators;
+  const problem = status.warehouse?.problem;
+  element("trouble").textContent = problem ? `Nothing can be published: ${problem}` : "";
   // Redrawing what has not changed would drop the reader's selection and tooltips.
   const state = JSON.stringify([hash, filter.value, innerWidth, status, detail?.now_millis]);
   if (state === drawn || hash !== location.hash) return;
@@ -63,7 +65,6 @@ async function draw() {
 async function refresh() {
   try {
     await draw();
-    element("trouble").replaceChildren();
   } catch (error) {
     const others = coordinators
       .filter(({ address }) => address !== location.host)

@@ -59,7 +59,10 @@ export const lists = {
           .sort((a, b) => Number(a.alive) - Number(b.alive) || byName(a.id, b.id)),
         {
           Worker: (worker) => worker.id,
-          State: (worker) => badge(worker.alive ? "up" : "lost"),
+          State: (worker) =>
+            worker.waiting_for
+              ? html("span", { class: "lost" }, worker.waiting_for)
+              : badge(worker.alive ? "up" : "lost"),
           Machine: (worker) => worker.machine,
           Address: (worker) => worker.address,
           Slots: (worker) => count(worker.slots),

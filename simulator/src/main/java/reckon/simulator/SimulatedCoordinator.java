@@ -103,7 +103,7 @@ final class SimulatedCoordinator extends Node {
             LedgerView ledger = simulation.consensus.view();
             for (Publication publication : ledger.unpublished()) {
                 if (simulation.promises.publish(publication)) {
-                    submit(new Command.MarkPublished(publication.receipt().runId()), _ -> {});
+                    submit(new Command.MarkPublished(publication.receipt().runId(), null), _ -> {});
                 }
             }
             for (String runId : List.copyOf(started)) {

@@ -82,6 +82,13 @@ public final class Logbook {
         return has(mark) && !records.exists(nameOf(mark.warehouseId(), mark.entry() + 1));
     }
 
+    /** Why this place lacks an entry, as the end of a sentence about it. */
+    public String describeAgainst(WarehouseMark mark) {
+        return identity()
+                .map(id -> id.equals(mark.warehouseId()) ? "is an older copy" : "is another cluster's")
+                .orElse("is empty, not mounted, or an older copy without an identity");
+    }
+
     /** Of every run that has an entry, also if its files were deleted since. It reads the whole logbook. */
     public List<Receipt> receipts() {
         List<String> names = identity().map(id -> records.names(prefixOf(id))).orElse(List.of());
@@ -107,16 +114,32 @@ public final class Logbook {
     }
 
     /**
-     * Goes on in the epoch of the last entry. Empty if that is no longer the last.
+     * Goes on in the epoch of the last entry, unless that says the same. Empty if that is no longer the last.
      *
      * @param run to be made visible, or void, by {@link #finish}
      */
     public Optional<Entry> append(Entry last, SortedMap<String, Long> series, @Nullable Publication run) {
+        if (run != null && holds(last, run)) {
+            return Optional.of(last).filter(_ -> endsAt(last.mark()));
+        }
         WarehouseMark mark = new WarehouseMark(
                 last.mark().warehouseId(), last.mark().epoch(), last.mark().entry() + 1);
         Entry entry = new Entry(
                 mark, last.ledgerId(), Names.unique(), merged(last, series), run == null ? null : run.receipt());
         return append(last, entry, run == null ? List.of() : run.files());
+    }
+
+    private boolean holds(Entry entry, Publication publication) {
+        Receipt run = entry.run();
+        return run != null
+                && run.runId().equals(publication.receipt().runId())
+                && run.retention() == publication.receipt().retention()
+                && filesOf(entry).equals(publication.files());
+    }
+
+    private List<OutputFile> filesOf(Entry entry) {
+        return read(nameOf(entry.mark().warehouseId(), entry.mark().entry()), true)
+                .files();
     }
 
     /** Does what an entry says. */
@@ -154,9 +177,7 @@ public final class Logbook {
         if (warehouse.find(run.key()).isPresent() && run.retention() == Retention.KEPT) {
             return;
         }
-        List<OutputFile> files = read(
-                        nameOf(last.mark().warehouseId(), last.mark().entry()), true)
-                .files();
+        List<OutputFile> files = filesOf(last);
         if (!new Tombstones(records).has(run)
                 && warehouse.missing(run.runId(), files).isEmpty()) {
             finish(last, new Publication(run, files));

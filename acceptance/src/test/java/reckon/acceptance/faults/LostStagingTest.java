@@ -1,0 +1,97 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.cluster.RunningCluster;
+
+/** Runs that are committed, and whose files are gone before they become visible. */
+@Execution(ExecutionMode.CONCURRENT)
+class LostStagingTest {
+    private static final String ENDLESS = """
+            CREATE TABLE t AS SELECT next_number('OTHER', row_number() OVER (ORDER BY total)) AS no
+            FROM (SELECT sum(hash(a.range, b.range) % 7) AS total FROM range(1000000) a, range(1000000) b);
+            """;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void runsAreMadeAgainWithTheSameNumbersAlsoByANewLeader() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            holdAfterCommit(cluster);
+            cluster.coordinator.kill();
+            loseStaging();
+            cluster.coordinator.start();
+
+            assertThat(Outpost.firstOf(cluster.awaitEnd("monday"), "INV")).isEqualTo(1);
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+            assertThat(bills()).containsExactly("1,monday-a", "2,monday-b", "3,tuesday-a", "4,tuesday-b");
+        }
+    }
+
+    @Test
+    void runThatCannotBeMadeAgainIsMadeVoidForAllToSeeAndKeepsItsNumbers() throws IOException {
+        try (Outpost cluster = Outpost.on(folder.resolve("old"), warehouse())) {
+            holdAfterCommit(cluster);
+            Files.writeString(cluster.input.resolve("monday.csv"), "item\nother\n");
+            loseStaging();
+            assertThat(cluster.awaitRun("tuesday", "waiting_for", "reckon void monday")
+                            .path("waiting_for")
+                            .asString())
+                    .contains("monday.csv");
+            assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
+                    .hasMessageContaining("behind 'monday'");
+
+            assertThat(cluster.call("void", "monday").expect(0).out()).contains("INV 1 to 2");
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+            assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
+                    .hasMessageContaining("tuesday");
+            assertThatThrownBy(() -> cluster.submit("monday", "INV")).hasMessageContaining("is void");
+            assertThat(warehouse().resolve(".reckon/void-monday.json"))
+                    .content()
+                    .contains("VOID", "INV");
+        }
+        try (Outpost rebuilt = Outpost.on(folder.resolve("new"), warehouse())) {
+            rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
+            assertThat(rebuilt.awaitRun("monday", "state", "void").path("error").asString())
+                    .contains("INV 1 to 2");
+            Files.writeString(rebuilt.input.resolve("monday-2.csv"), "item\nmonday-a\nmonday-b\n");
+            assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(5);
+            assertThat(bills()).containsExactly("3,tuesday-a", "4,tuesday-b", "5,monday-a", "6,monday-b");
+        }
+    }
+
+    /** Two nights pass admission while another run has the turn to number. A file then takes the first one's place. */
+    private void holdAfterCommit(Outpost cluster) throws IOException {
+        cluster.submit("endless", ENDLESS, Map.of());
+        cluster.submit("monday", "INV");
+        cluster.submit("tuesday", "INV");
+        Files.createFile(warehouse().resolve("monday"));
+        cluster.client().post("/v1/runs/endless/cancel", Map.of());
+        cluster.awaitRun("tuesday", "state", "committed");
+    }
+
+    private void loseStaging() throws IOException {
+        Files.move(folder.resolve("warehouse.staging"), folder.resolve("lost"));
+        Files.delete(warehouse().resolve("monday"));
+    }
+
+    private List<String> bills() {
+        return RunningCluster.rows("FROM '" + warehouse() + "/*/bills/*.parquet' ORDER BY ALL");
+    }
+
+    private Path warehouse() {
+        return folder.resolve("warehouse");
+    }
+}

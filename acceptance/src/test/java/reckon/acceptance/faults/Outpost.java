@@ -1,0 +1,217 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import reckon.acceptance.cluster.Reckon;
+import reckon.api.ApiJson;
+import reckon.client.Client;
+import reckon.net.Address;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import tools.jackson.databind.JsonNode;
+
+/** The smallest cluster of real processes: one coordinator and its workers, on a warehouse that a test chooses. */
+final class Outpost implements AutoCloseable {
+    private static final String BILL = """
+            CREATE TABLE bills AS SELECT next_number(getvariable('series'), row_number() OVER (ORDER BY item)) AS no, item
+            FROM read_csv(getvariable('file'));
+            """;
+
+    final Node coordinator;
+    final Path input;
+    private final Path folder;
+    private final String host = "127.%d.%d.1"
+            .formatted(
+                    ThreadLocalRandom.current().nextInt(1, 250),
+                    ThreadLocalRandom.current().nextInt(250));
+    private final String address = host + ":7400";
+    private final Credentials credentials;
+    private final List<Node> nodes = new ArrayList<>();
+
+    /** @param wrapper for the coordinator, which is started */
+    Outpost(Path folder, Object warehouse, List<String> wrapper, Map<String, String> environment) throws IOException {
+        this.folder = folder;
+        input = Files.createDirectories(folder.resolve("input"));
+        credentials = Certificates.create(folder.resolve("credentials"), List.of());
+        Reckon.call(
+                        "coordinator",
+                        "init",
+                        "--id",
+                        "c1",
+                        "--dir",
+                        folder.resolve("nodes/c1"),
+                        "--members",
+                        "c1=" + address,
+                        "--credentials",
+                        credentials.folder())
+                .expect(0);
+        coordinator = start(
+                "c1",
+                wrapper,
+                environment,
+                "coordinator",
+                "--members",
+                "c1=" + address,
+                "--warehouse",
+                warehouse.toString());
+    }
+
+    /** With one worker. */
+    static Outpost on(Path folder, Path warehouse) throws IOException {
+        Outpost outpost = new Outpost(folder, warehouse, List.of(), Map.of());
+        outpost.startWorker("w0", List.of(), Map.of());
+        return outpost;
+    }
+
+    /** Runs a command with a mount of its own. */
+    static List<String> withMount(Path source, Path target) {
+        return List.of(
+                "unshare",
+                "--mount",
+                "sh",
+                "-ec",
+                "mount --bind \"$0\" \"$1\"; shift; exec \"$@\"",
+                source.toString(),
+                target.toString());
+    }
+
+    Node startWorker(String id, List<String> wrapper, Map<String, String> environment) throws IOException {
+        return start(
+                id,
+                wrapper,
+                environment,
+                "worker",
+                "--coordinators",
+                address,
+                "--listen",
+                host + ":0",
+                "--slots",
+                "2",
+                "--memory",
+                "900m");
+    }
+
+    Client client() {
+        return new Client(List.of(Address.parse(address)), credentials, Wait.LIMIT);
+    }
+
+    Reckon.Result call(Object... arguments) {
+        return Reckon.call(Stream.concat(
+                        Stream.of(arguments), Stream.of("--cluster", address, "--credentials", credentials.folder()))
+                .toArray());
+    }
+
+    JsonNode status() {
+        return client().get("/v1/status").orElseThrow();
+    }
+
+    JsonNode awaitStatus(String what, Predicate<JsonNode> condition) {
+        List<JsonNode> seen = new ArrayList<>();
+        Wait.until(what, () -> {
+            Wait.millis(50);
+            seen.add(status());
+            return condition.test(seen.getLast());
+        });
+        return seen.getLast();
+    }
+
+    /** Waits until the status has a run of this key whose field contains the text. */
+    JsonNode awaitRun(String key, String field, String text) {
+        return find(
+                awaitStatus(
+                        key + " has " + text,
+                        status -> find(status, "runs", "key", key)
+                                .path(field)
+                                .asString("")
+                                .contains(text)),
+                "runs",
+                "key",
+                key);
+    }
+
+    JsonNode awaitWorker(String id, Predicate<JsonNode> condition) {
+        return find(
+                awaitStatus(id + " is as expected", status -> condition.test(find(status, "workers", "id", id))),
+                "workers",
+                "id",
+                id);
+    }
+
+    /** Submits two rows of its own, which are numbered in a series. */
+    JsonNode submit(String key, String series) throws IOException {
+        Path file = input.resolve(key + ".csv");
+        if (!Files.exists(file)) {
+            Files.writeString(file, "item\n%1$s-a\n%1$s-b\n".formatted(key));
+            Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        }
+        return submit(key, BILL, Map.of("series", series, "file", key + ".csv"));
+    }
+
+    JsonNode submit(String key, String sql, Map<String, String> variables) {
+        return client().post(
+                        "/v1/runs", Map.of("key", key, "sql", sql, "input", input.toString(), "variables", variables));
+    }
+
+    /** Returns the first number. */
+    long bill(String key, String series) throws IOException {
+        submit(key, series);
+        return firstOf(awaitEnd(key), series);
+    }
+
+    JsonNode awaitEnd(String key) {
+        return find(
+                awaitStatus(key + " has ended", status -> Client.hasEnded(find(status, "runs", "key", key))),
+                "runs",
+                "key",
+                key);
+    }
+
+    static long firstOf(JsonNode run, String series) {
+        assertThat(run.path("state").asString()).as("%s", run).isEqualTo("published");
+        return run.path("series").path(series).path("first").asLong();
+    }
+
+    @Override
+    public void close() {
+        nodes.forEach(Node::destroy);
+    }
+
+    private static JsonNode find(JsonNode status, String list, String field, String value) {
+        return status.path(list)
+                .valueStream()
+                .filter(one -> one.path(field).asString().equals(value))
+                .findFirst()
+                .orElse(ApiJson.MAPPER.missingNode());
+    }
+
+    private Node start(String id, List<String> wrapper, Map<String, String> environment, String... arguments)
+            throws IOException {
+        Node node = new Node(
+                id,
+                0,
+                folder,
+                wrapper,
+                Stream.concat(
+                                Stream.of(arguments),
+                                Stream.of(
+                                        "--credentials",
+                                        credentials.folder().toString(),
+                                        "--input-root",
+                                        input.toString()))
+                        .toList());
+        node.setVariables(environment);
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+}

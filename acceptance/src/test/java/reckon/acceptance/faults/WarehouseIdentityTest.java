@@ -1,0 +1,199 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.cluster.RunningCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Ledgers and workers that meet a warehouse which is not theirs, or not all there. */
+@Execution(ExecutionMode.CONCURRENT)
+class WarehouseIdentityTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void recoveredLedgerKeepsEveryNumberAndTheOldClusterPublishesNothingMore() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost old = Outpost.on(folder.resolve("old"), warehouse)) {
+            assertThat(old.bill("monday", "INV")).isEqualTo(1);
+            assertThat(old.bill("deleted", "INV")).isEqualTo(3);
+            old.client().post("/v1/series/STARTED", Map.of("last", 9000));
+            FileUtils.deleteDirectory(warehouse.resolve("deleted").toFile());
+            try (Outpost fresh = Outpost.on(folder.resolve("new"), warehouse)) {
+                assertThatThrownBy(() -> fresh.submit("early", "INV")).hasMessageContaining("coordinator recover");
+                fresh.call("coordinator", "recover").expect(0);
+
+                assertThatThrownBy(() -> old.submit("stale", "INV")).hasMessageContaining("publishes nothing more");
+                assertThat(problemOf(old.status())).contains("taken over");
+                assertThat(fresh.bill("tuesday", "INV")).isEqualTo(5);
+                assertThat(fresh.bill("first-of-its-series", "STARTED")).isEqualTo(9001);
+                assertThat(fresh.awaitRun("deleted", "state", "missing")
+                                .path("error")
+                                .asString())
+                        .contains("is gone");
+                assertThat(warehouse.toFile().list())
+                        .containsExactlyInAnyOrder(".reckon", "monday", "tuesday", "first-of-its-series");
+            }
+        }
+    }
+
+    @Test
+    void olderOrEmptyWarehouseIsNamedAndTakesNothingUntilItIsBackOrGivenUp() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        Path backup = folder.resolve("backup");
+        Path away = folder.resolve("away");
+        try (Outpost cluster = Outpost.on(folder, warehouse)) {
+            cluster.bill("monday", "INV");
+            FileUtils.copyDirectory(warehouse.toFile(), backup.toFile());
+            cluster.bill("tuesday", "INV");
+
+            cluster.coordinator.kill();
+            Files.move(warehouse, away);
+            Files.createDirectory(warehouse);
+            cluster.coordinator.start();
+            assertThatThrownBy(() -> cluster.submit("wednesday", "INV"))
+                    .hasMessageContainingAll("not mounted", "lacks run");
+            assertThat(cluster.call("status").out())
+                    .contains("Nothing can be published", "missing")
+                    .doesNotContain(" published  ");
+            assertThat(cluster.call("coordinator", "recover").expect(1).err()).contains("--accept-loss");
+            assertThat(warehouse).isEmptyDirectory();
+
+            Files.delete(warehouse);
+            Files.move(away, warehouse);
+            cluster.awaitStatus("it is back", status -> problemOf(status).isEmpty());
+            assertThat(cluster.bill("wednesday", "INV")).isEqualTo(5);
+
+            Wait.until(
+                    "the ledger has noted it",
+                    () -> Trial.filesUnder(folder.resolve("warehouse.staging"))
+                            .findAny()
+                            .isEmpty());
+            Files.move(warehouse, away);
+            Files.move(backup, warehouse);
+            assertThatThrownBy(() -> cluster.submit("thursday", "INV"))
+                    .hasMessageContainingAll("is an older copy", "'wednesday'");
+            cluster.call("coordinator", "recover", "--accept-loss").expect(0);
+            assertThat(cluster.bill("thursday", "INV")).isEqualTo(7);
+            assertThat(cluster.awaitEnd("tuesday").path("state").asString()).isEqualTo("missing");
+        }
+    }
+
+    @Test
+    void workerWithoutTheSharedFolderIsKeptOutByNameUntilItSeesIt() throws IOException {
+        assumeTrue(Namespaces.obstacle().isEmpty(), "private mounts need root");
+        Path shared = Files.createDirectory(folder.resolve("shared"));
+        Path empty = Files.createDirectory(folder.resolve("empty"));
+        Path disk = Files.createDirectory(folder.resolve("disk"));
+        Path warehouse =
+                Files.createSymbolicLink(shared.resolve("warehouse"), Files.createDirectory(disk.resolve("warehouse")));
+        try (Outpost cluster = new Outpost(folder, warehouse, List.of(), Map.of())) {
+            Node good = cluster.startWorker("good", List.of(), Map.of());
+            cluster.startWorker("blind", Outpost.withMount(empty, shared), Map.of());
+            assertKeptOut(cluster, "blind");
+            assertThat(cluster.call("status").out()).containsPattern("blind .*kept out.*not mounted");
+            assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
+            assertThat(empty).isEmptyDirectory();
+
+            good.kill();
+            Files.createSymbolicLink(empty.resolve("warehouse"), disk.resolve("warehouse"));
+            cluster.awaitWorker("blind", worker -> worker.path("alive").asBoolean(false));
+            assertThat(cluster.bill("tuesday", "INV")).isEqualTo(3);
+
+            Files.delete(empty.resolve("warehouse"));
+            cluster.submit("wednesday", "INV");
+            assertKeptOut(cluster, "blind");
+            good.start();
+            assertThat(Outpost.firstOf(cluster.awaitEnd("wednesday"), "INV")).isEqualTo(5);
+            assertThat(RunningCluster.rows("SELECT no FROM '" + warehouse + "/*/bills/*.parquet' ORDER BY 1"))
+                    .containsExactly("1", "2", "3", "4", "5", "6");
+        }
+    }
+
+    @Test
+    void bindMountIsRefusedBeforeAnyRun() throws IOException {
+        assumeTrue(Namespaces.obstacle().isEmpty(), "private mounts need root");
+        Path warehouse = Files.createDirectory(folder.resolve("warehouse"));
+        try (Outpost cluster = new Outpost(folder, warehouse, Outpost.withMount(warehouse, warehouse), Map.of())) {
+            assertThatThrownBy(() -> cluster.submit("monday", "INV")).hasMessageContaining("below the mount point");
+            assertThat(problemOf(cluster.status())).contains("below the mount point");
+        }
+    }
+
+    @Test
+    void workerOnAnotherStoreIsKeptOutAndNothingCommitsWithoutItsFiles() throws IOException {
+        assumeTrue(Bucket.program().isPresent(), "S3 is not tested without minio");
+        Bucket real = bucket("real");
+        Bucket other = bucket("other");
+        // It claims to have every object, and keeps none.
+        HttpServer lossy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
+                    request.getRequestBody().readAllBytes();
+                    request.getResponseHeaders().putAll(Map.of("ETag", List.of("1"), "Content-Length", List.of("0")));
+                    request.sendResponseHeaders(200, -1);
+                    request.close();
+                });
+        lossy.start();
+        Map<String, String> onLossy = new HashMap<>(real.environment);
+        onLossy.put(
+                "AWS_ENDPOINT_URL_S3", "http://127.0.0.1:" + lossy.getAddress().getPort());
+        try (Outpost cluster = new Outpost(folder, Bucket.WAREHOUSE, List.of(), real.environment)) {
+            cluster.startWorker("astray", List.of(), other.environment);
+            Node deceived = cluster.startWorker("deceived", List.of(), onLossy);
+            assertKeptOut(cluster, "astray");
+            cluster.awaitWorker("deceived", worker -> worker.path("alive").asBoolean(false));
+            cluster.submit("monday", "INV");
+            assertThat(cluster.awaitEnd("monday").path("error").asString())
+                    .contains("files are not in", Bucket.WAREHOUSE);
+            assertThat(real.lookAtLast()).isEmpty();
+
+            deceived.kill();
+            cluster.startWorker("good", List.of(), real.environment);
+            cluster.awaitWorker("good", worker -> worker.path("alive").asBoolean(false));
+            assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
+            assertThat(real.lookAtLast().get("monday").values()).isNotEmpty().doesNotContain(Shelves.UNREADABLE);
+        } finally {
+            lossy.stop(0);
+            List.of(real.server, other.server).forEach(Node::destroy);
+        }
+    }
+
+    private Bucket bucket(String name) throws IOException {
+        String prefix = "127.%d.%d."
+                .formatted(
+                        ThreadLocalRandom.current().nextInt(1, 250),
+                        ThreadLocalRandom.current().nextInt(250));
+        Bucket bucket =
+                new Bucket(folder.resolve(name), new Network.Loopback(prefix), folder.resolve(name + "-copies"));
+        bucket.server.start();
+        return bucket;
+    }
+
+    private static void assertKeptOut(Outpost cluster, String id) {
+        JsonNode worker = cluster.awaitWorker(
+                id, one -> one.path("waiting_for").asString("").contains("does not see the cluster's warehouse"));
+        assertThat(worker.path("alive").asBoolean()).isFalse();
+    }
+
+    private static String problemOf(JsonNode status) {
+        return status.path("warehouse").path("problem").asString("");
+    }
+}

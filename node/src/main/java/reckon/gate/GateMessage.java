@@ -1,0 +1,20 @@
+package reckon.gate;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.WarehouseMark;
+import reckon.protocol.Message;
+import reckon.protocol.WorkerInfo;
+
+/** Either may be lost. A worker without a session goes on knocking, and each knock brings both again. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface GateMessage {
+    /**
+     * An invitation that holds only for a worker which sees this entry of this warehouse.
+     *
+     * @param mark null while the ledger has no warehouse
+     */
+    record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite) implements GateMessage {}
+
+    record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}
+}
