@@ -89,11 +89,14 @@ final class Bucket implements Shelves {
     @Override
     public SortedMap<String, SortedMap<String, Long>> lookAtLast() {
         manifests.clear();
-        return list((object, copy) -> {
-            var _ = store.parse(object, in -> {
-                FileUtils.copyToFile(in, copy.toFile());
-                return true;
-            });
+        return list((object, copy) -> fetch(object.toString(), copy));
+    }
+
+    /** Safe for any thread. */
+    void fetch(String location, Path copy) {
+        var _ = store.parse(S3Address.parse(location), in -> {
+            FileUtils.copyToFile(in, copy.toFile());
+            return true;
         });
     }
 

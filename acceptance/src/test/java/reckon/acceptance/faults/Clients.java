@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,10 @@ import tools.jackson.databind.JsonNode;
 /** Submits and cancels as scripts do, and records every answer. Safe for any thread. */
 final class Clients implements AutoCloseable {
     /** Short, so that clients often have to repeat a request whose outcome is unknown. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** With faults and a cancellation, a key may fail loudly. It must not keep failing. */
+    private static final int MOST_FAILURES = 5;
 
     /** A job that has been submitted. */
     static final class Submission {
@@ -84,6 +88,19 @@ final class Clients implements AutoCloseable {
         return submission;
     }
 
+    /** Submits the job until it is published or refused, and returns whether it was published. */
+    boolean settle(Job job, Path input, List<Node> asked) {
+        List<String> errors = new ArrayList<>();
+        JsonNode run = submit(job, input, asked).result();
+        for (;
+                run.path("state").asString().equals("failed");
+                run = submit(job, input, asked).result()) {
+            errors.add(run.path("error").asString());
+            assertThat(errors).as("the failures of %s", job).hasSizeLessThan(MOST_FAILURES);
+        }
+        return run.path("state").asString().equals("published");
+    }
+
     /** The run as the cancellation left it; empty if it is unknown or no majority answered. */
     Optional<Event.Run> cancel(String key) {
         long start = history.now();
@@ -114,22 +131,48 @@ final class Clients implements AutoCloseable {
         };
         try {
             JsonNode run = cluster.client(PATIENCE, asked)
-                    .run(cluster.setup.ownDisks() ? job.requestOnWorkers(input) : job.request(input), hear);
+                    .run(isOnWorkers(job) ? job.requestOnWorkers(input) : job.request(input), hear);
             hear.accept(run);
-            return Optional.of(run);
+            String error = run.path("error").asString("");
+            // A night may show to be another's only once its rows have been read.
+            return Optional.of(run.path("refused").asBoolean(false) ? refusal(start, job, error) : run);
         } catch (NoMajorityException | ReckonException e) {
             String reason = String.valueOf(e.getMessage());
             // With every holder of a source down, nothing tells it from a misspelt path.
-            boolean holdersAreDown = cluster.setup.ownDisks() && reason.contains("No file matches");
-            if (e instanceof ReckonException known && known.kind() == ReckonException.Kind.USAGE && !holdersAreDown) {
-                history.add(new Event.Refused(history.since(start), job, reason));
-                return Optional.of(ApiJson.MAPPER.valueToTree(Map.of("state", "refused", "error", reason)));
+            boolean holdersAreDown =
+                    isOnWorkers(job) && (reason.contains("No file matches") || missesADeliveredFile(job, reason));
+            boolean refused = e instanceof ReckonException known
+                    && (known.kind() == ReckonException.Kind.USAGE || missesAFileRightly(job, reason));
+            if (refused && !holdersAreDown) {
+                return Optional.of(refusal(start, job, reason));
             }
             history.add(new Event.Unanswered(history.since(start), job, reason));
             requireOpen();
             Wait.millis(200);
             return Optional.empty();
         }
+    }
+
+    private JsonNode refusal(long start, Job job, String reason) {
+        history.add(new Event.Refused(history.since(start), job, reason));
+        return ApiJson.MAPPER.valueToTree(Map.of("state", "refused", "error", reason));
+    }
+
+    private boolean isOnWorkers(Job job) {
+        return job.order().isPresent()
+                ? cluster.disks.isPresent() && job.pipeline() != Pipeline.ROLL_UP
+                : cluster.setup.ownDisks();
+    }
+
+    private static boolean missesADeliveredFile(Job job, String reason) {
+        return reason.contains("--expect")
+                && job.order().stream()
+                        .flatMap(order -> order.delivery().files().keySet().stream())
+                        .anyMatch(reason::contains);
+    }
+
+    private static boolean missesAFileRightly(Job job, String reason) {
+        return job.order().stream().flatMap(order -> order.missing().stream()).anyMatch(reason::contains);
     }
 
     private void requireOpen() {

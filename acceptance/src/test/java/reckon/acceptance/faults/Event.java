@@ -58,6 +58,13 @@ sealed interface Event {
 
     record Cancelled(Span span, Run run) implements Event {}
 
+    /**
+     * From the first request to retire a run until one was answered.
+     *
+     * @param files as a reader had listed them before
+     */
+    record Retired(Span span, String key, SortedMap<String, Long> files) implements Event {}
+
     /** What one coordinator said, which it may say only for a majority. */
     sealed interface Answer extends Event {
         Span span();

@@ -26,6 +26,7 @@ final class HistoryCheck {
     private final List<Event> events;
     private final List<Event.Status> statuses;
     private final List<Event.Listing> listings;
+    private final List<Event.Retired> retirements;
     private final List<Report> reports = new ArrayList<>();
     private final SortedMap<String, Event.Run> finalRuns = new TreeMap<>();
     private final SortedMap<String, SortedMap<String, Long>> finalFiles;
@@ -37,8 +38,9 @@ final class HistoryCheck {
         this.events = events;
         statuses = History.only(Event.Status.class, events);
         listings = History.only(Event.Listing.class, events);
+        retirements = History.only(Event.Retired.class, events);
         statuses.getLast().runs().forEach(run -> finalRuns.put(run.key(), run));
-        finalFiles = listings.getLast().runs();
+        finalFiles = finalFilesOf(events);
         events.forEach(this::gather);
     }
 
@@ -46,6 +48,7 @@ final class HistoryCheck {
         HistoryCheck check = new HistoryCheck(events);
         check.listingsShowWholeRunsForGood();
         check.outputNamesWholeRunsForGood();
+        check.retiredRunsAreGone();
         check.statusNeverGoesBack();
         check.outcomesAreFinal();
         check.numbersFollowEachOther();
@@ -64,12 +67,16 @@ final class HistoryCheck {
         History.only(Event.Told.class, events).stream()
                 .filter(told -> told.run().committed())
                 .forEach(told -> jobs.put(told.job().key(), told.job()));
-        jobs.keySet()
-                .retainAll(History.only(Event.Listing.class, events)
-                        .getLast()
-                        .runs()
-                        .keySet());
+        jobs.keySet().retainAll(finalFilesOf(events).keySet());
         return jobs;
+    }
+
+    /** Of a retired run, those that it had before. */
+    private static SortedMap<String, SortedMap<String, Long>> finalFilesOf(List<Event> events) {
+        SortedMap<String, SortedMap<String, Long>> files = new TreeMap<>(
+                History.only(Event.Listing.class, events).getLast().runs());
+        History.only(Event.Retired.class, events).forEach(retired -> files.put(retired.key(), retired.files()));
+        return files;
     }
 
     /** When each key was first submitted. */
@@ -93,6 +100,7 @@ final class HistoryCheck {
             case Event.Submitted _,
                     Event.Refused _,
                     Event.Unanswered _,
+                    Event.Retired _,
                     Event.Fault _,
                     Event.Alone _,
                     Event.Outage _ -> {}
@@ -126,7 +134,8 @@ final class HistoryCheck {
     private void listingsShowWholeRunsForGood() {
         for (Event.Listing listing : listings) {
             listing.runs().forEach((key, files) -> {
-                if (!files.equals(finalFiles.get(key)) || files.containsValue(Shelves.UNREADABLE)) {
+                boolean whole = files.equals(finalFiles.get(key)) && !files.containsValue(Shelves.UNREADABLE);
+                if (!whole && !mayBeRetired(key, listing.span())) {
                     broke(
                             Violation.Promise.WHOLE_AND_AFTER_COMMIT,
                             key + " was seen with other files than it has in the end",
@@ -134,7 +143,7 @@ final class HistoryCheck {
                 }
             });
             knownBefore(firstVisible, listing.span())
-                    .filter(key -> !listing.runs().containsKey(key))
+                    .filter(key -> !listing.runs().containsKey(key) && !mayBeRetired(key, listing.span()))
                     .forEach(key -> broke(
                             Violation.Promise.WHOLE_AND_AFTER_COMMIT,
                             key + " was published, yet is not in the warehouse",
@@ -145,7 +154,8 @@ final class HistoryCheck {
     private void outputNamesWholeRunsForGood() {
         for (Event.Output output : History.only(Event.Output.class, events)) {
             boolean due = !output.files().isEmpty()
-                    || knownBefore(firstVisible, output.span()).anyMatch(output.key()::equals);
+                    || (knownBefore(firstVisible, output.span()).anyMatch(output.key()::equals)
+                            && !mayBeRetired(output.key(), output.span()));
             if (due
                     && !output.files()
                             .equals(finalFiles
@@ -155,6 +165,19 @@ final class HistoryCheck {
                         Violation.Promise.WHOLE_AND_AFTER_COMMIT,
                         "the output of " + output.key() + " is not what the warehouse holds",
                         output.span());
+            }
+        }
+    }
+
+    private boolean mayBeRetired(String key, Event.Span span) {
+        return retirements.stream().anyMatch(retired -> retired.key().equals(key) && !span.precedes(retired.span()));
+    }
+
+    private void retiredRunsAreGone() {
+        Event.Listing last = listings.getLast();
+        for (Event.Retired retired : retirements) {
+            if (!last.runs().getOrDefault(retired.key(), new TreeMap<>()).isEmpty()) {
+                broke(Violation.Promise.FINISHES, retired.key() + " was retired, and still has files", last.span());
             }
         }
     }
@@ -295,7 +318,8 @@ final class HistoryCheck {
         for (Event.Told told : History.only(Event.Told.class, events)) {
             Job job = told.job();
             if (told.run().committed()) {
-                if (!published.getOrDefault(job.key(), job).night().equals(job.night())) {
+                Job winner = published.getOrDefault(job.key(), job);
+                if (!winner.night().equals(job.night()) || !winner.order().equals(job.order())) {
                     broke(Violation.Promise.BILLED_ONCE, job.key() + " was published for two nights", told.span());
                 }
                 if (!told.run().series().isEmpty()
@@ -312,9 +336,11 @@ final class HistoryCheck {
                 .toList();
         for (Event.Refused refused : History.only(Event.Refused.class, events)) {
             Job job = refused.job();
-            if (sent.stream()
-                    .noneMatch(rival ->
-                            rival.key().equals(job.key()) != rival.night().equals(job.night()))) {
+            // BillCheck knows what a book's jobs may be refused for.
+            if (job.order().isEmpty()
+                    && sent.stream()
+                            .noneMatch(rival -> rival.key().equals(job.key())
+                                    != rival.night().equals(job.night()))) {
                 broke(
                         Violation.Promise.FINISHES,
                         job.key() + " has no rival, yet was refused: " + refused.reason(),

@@ -1,38 +1,47 @@
 package reckon.acceptance.faults;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.example.Night;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What one client asks for. Jobs of one night have the same SQL, variables and input.
  *
  * @param rows how many rows {@link Pipeline#RECEIPTS} numbers
+ * @param order for the jobs of a {@link Book}, which bring their own input
  */
-record Job(String key, String night, Pipeline pipeline, String plan, String edges, int rows) {
+record Job(String key, String night, Pipeline pipeline, String plan, String edges, int rows, Optional<Order> order) {
     static Job of(String key, Pipeline pipeline) {
-        return new Job(key, key, pipeline, "auto", "auto", 100);
+        return new Job(key, key, pipeline, "auto", "auto", 100, Optional.empty());
+    }
+
+    static Job of(String key, Pipeline pipeline, Order order) {
+        return new Job(key, key, pipeline, "auto", "auto", 0, Optional.of(order));
     }
 
     Job planned(String newPlan, String newEdges) {
-        return new Job(key, night, pipeline, newPlan, newEdges, rows);
+        return new Job(key, night, pipeline, newPlan, newEdges, rows, order);
     }
 
     Job named(String newKey, String newNight) {
-        return new Job(newKey, newNight, pipeline, plan, edges, rows);
+        return new Job(newKey, newNight, pipeline, plan, edges, rows, order);
     }
 
     Job numbering(int newRows) {
-        return new Job(key, night, pipeline, plan, edges, newRows);
+        return new Job(key, night, pipeline, plan, edges, newRows, order);
     }
 
     SortedMap<String, String> variables() {
-        return new TreeMap<>(Map.of("night", night, "day", Night.USUAL_DAY, "rows", Integer.toString(rows)));
+        return new TreeMap<>(order.map(own -> Map.of("book", own.book()))
+                .orElse(Map.of("night", night, "day", Night.USUAL_DAY, "rows", Integer.toString(rows))));
     }
 
     PipelineRequest request(Path input) {
@@ -41,15 +50,21 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
 
     /** @param input all of the files, of which each machine has some under the same path */
     PipelineRequest requestOnWorkers(Path input) {
-        long files = Trial.filesUnder(input)
-                .filter(file -> file.getParent().endsWith("orders") != (pipeline == Pipeline.SETTLEMENT))
-                .count();
-        return ApiJson.MAPPER.treeToValue(
-                fields(input).put("input_on_workers", true).put("expect_files", files), PipelineRequest.class);
+        ObjectNode fields = fields(input).put("input_on_workers", true);
+        if (order.isEmpty()) {
+            fields.put(
+                    "expect_files",
+                    Trial.filesUnder(input)
+                            .filter(file -> file.getParent().endsWith("orders") != (pipeline == Pipeline.SETTLEMENT))
+                            .count());
+        } else if (order.get().expect().isEmpty()) {
+            fields.set("expect", listOf(order.get().delivery().files().keySet()));
+        }
+        return ApiJson.MAPPER.treeToValue(fields, PipelineRequest.class);
     }
 
     private ObjectNode fields(Path input) {
-        return ApiJson.MAPPER.valueToTree(Map.of(
+        ObjectNode fields = ApiJson.MAPPER.valueToTree(Map.of(
                 "key",
                 key,
                 "sql",
@@ -62,5 +77,20 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
                 plan,
                 "edges",
                 edges));
+        order.ifPresent(own -> {
+            own.replaces().ifPresent(replaced -> fields.put("replaces", replaced));
+            if (!own.expect().isEmpty()) {
+                fields.set("expect", listOf(own.expect()));
+            }
+            if (own.edited()) {
+                fields.put("sql", "-- Reviewed.\n" + pipeline.sql().replace("kilos * rate", "rate * kilos"));
+            }
+        });
+        return fields;
+    }
+
+    private static JsonNode listOf(Collection<String> paths) {
+        return ApiJson.MAPPER.valueToTree(
+                paths.stream().map(path -> Map.of("path", path)).toList());
     }
 }

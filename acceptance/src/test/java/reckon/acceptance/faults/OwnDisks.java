@@ -14,11 +14,13 @@ public final class OwnDisks {
 
     private final Path folder;
     private final Path input;
+    private final List<Integer> machines;
 
     public OwnDisks(Path folder, Path input, List<Integer> machines) throws IOException {
         this.folder = folder;
         this.input = input;
-        List<Integer> holders = new ArrayList<>(machines.stream().distinct().toList());
+        this.machines = machines.stream().distinct().toList();
+        List<Integer> holders = new ArrayList<>(this.machines);
         Random random = new Random(0);
         for (Path file : Trial.filesUnder(input).sorted().toList()) {
             Collections.shuffle(holders, random);
@@ -35,6 +37,20 @@ public final class OwnDisks {
         String script = "mount --bind \"$0\" \"$1\"; shift; exec \"$@\"";
         return List.of(
                 "unshare", "--mount", "sh", "-ec", script, diskOf(machine).toString(), input.toString());
+    }
+
+    /** Where each machine keeps a path under the input. */
+    List<Path> everywhere(Path path) {
+        return machines.stream()
+                .map(machine -> diskOf(machine).resolve(input.relativize(path)))
+                .toList();
+    }
+
+    /** Where the copies of a file that is added later belong. */
+    List<Path> copiesOf(Path file) {
+        List<Path> places = new ArrayList<>(everywhere(file));
+        Collections.shuffle(places, new Random(input.relativize(file).toString().hashCode()));
+        return places.subList(0, COPIES);
     }
 
     public Path diskOf(int machine) {

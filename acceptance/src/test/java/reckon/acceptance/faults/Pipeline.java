@@ -6,10 +6,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import reckon.example.NightWriter;
 import reckon.example.Settlement;
 
-/** What clients run. Each publishes a value that tells its night from any other. */
+/** What clients run. Each that reads the shared input publishes a value that tells its night from any other. */
 enum Pipeline {
     BILLING("SELECT series, no FROM published.invoices"),
     DRAWS("SELECT series, no FROM published.lots"),
@@ -20,17 +21,37 @@ enum Pipeline {
             SELECT 'INV-' || entity AS series, invoice_no AS no FROM published.invoices
             UNION ALL SELECT 'CRN-' || entity, credit_note_no FROM published.credit_notes
             UNION ALL SELECT 'STM', statement_no FROM published.carrier_statements
-            UNION ALL SELECT 'JRN', entry_no FROM published.journal""");
+            UNION ALL SELECT 'JRN', entry_no FROM published.journal"""),
+    SHIPMENTS("SELECT series, no FROM published.bills", "shipments", "bill", "number"),
+    UNBILLED("SELECT series, no FROM published.bills", "unbilled", "bill", "number"),
+    UNBILLED_WITHOUT_NUMBERS("SELECT '' AS series, 0 AS no LIMIT 0", "unbilled", "bill"),
+    ROLL_UP("SELECT '' AS series, 0 AS no LIMIT 0", "roll-up");
 
     /** Every number that a run published, with its series. */
     final String numbersQuery;
 
-    Pipeline(String numbersQuery) {
+    /** The files that make up the pipeline of a {@link Book}, between commas. */
+    private final String parts;
+
+    Pipeline(String numbersQuery, String... parts) {
         this.numbersQuery = numbersQuery;
+        this.parts = String.join(",", parts);
+    }
+
+    /** Those that read the trial's {@link Input}. */
+    static Pipeline[] overInput() {
+        return Stream.of(values()).filter(pipeline -> pipeline.parts.isEmpty()).toArray(Pipeline[]::new);
     }
 
     String sql() {
         try {
+            if (!parts.isEmpty()) {
+                StringBuilder sql = new StringBuilder();
+                for (String part : parts.split(",", -1)) {
+                    sql.append(resource(part));
+                }
+                return sql.toString();
+            }
             return this == SETTLEMENT
                     ? Settlement.sql(false, NightWriter.Format.PARQUET)
                             + "CREATE TABLE nights AS SELECT getvariable('night') AS night;"

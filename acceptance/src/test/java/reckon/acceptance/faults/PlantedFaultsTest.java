@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -40,6 +43,10 @@ class PlantedFaultsTest {
                 "a reader has seen the run unfinished",
                 () -> unfinished(trial.history.events(), first.job().key()).isPresent());
         var _ = first.published();
+        Stream.of(Book.Story.values())
+                .map(story -> Wait.inBackground(() -> new Book(trial, story.ordinal(), new Random(0)).play(story)))
+                .toList()
+                .forEach(Wait::resultOf);
         var _ = trial.submit(Job.of("second", Pipeline.RECEIPTS)).published();
         var _ = trial.submit(Job.of("draws", Pipeline.DRAWS)).published();
         sound = trial.check(trial.finish());
@@ -156,6 +163,134 @@ class PlantedFaultsTest {
         assertThat(broken(new Event.Told(told.span(), job, told.run()))).contains(Violation.Promise.BILLED_ONCE);
     }
 
+    @Test
+    void aShipmentBilledByTwoOverlappingNights() {
+        Job job = jobOf(Book.Story.OVERLAP_WITHOUT_NUMBERS, "b");
+        Job other = jobOf(Book.Story.OVERLAP_WITHOUT_NUMBERS, "a");
+        List<Violation> found = BillCheck.of(
+                inBookOf(job, sound),
+                each -> each.equals(job) || each.equals(other) ? delivered(each) : trial.chargesOf(each));
+        assertThat(found).anyMatch(violation -> violation.detail().contains("shipments twice"));
+        assertThat(promisesOf(found)).containsExactly(Violation.Promise.BILLED_ONCE);
+    }
+
+    @Test
+    void aShipmentThatIsNeverBilled() {
+        assertThat(withCharges(jobOf(Book.Story.SENT_AGAIN, "next"), rows -> rows.skip(1)))
+                .containsExactly(Violation.Promise.BILLED_ONCE);
+    }
+
+    @Test
+    void aBillFromAnotherVersionOfItsFile() {
+        Job job = jobOf(Book.Story.SENT_AGAIN, "a");
+        assertThat(withCharges(
+                        job,
+                        _ -> job.order().orElseThrow().delivery().corrected(1).charges()))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    @Test
+    void aRollUpThatStillSeesAReplacedNight() {
+        List<Delivery.Charge> replaced = trial.chargesOf(jobOf(Book.Story.CORRECTED, "a"));
+        assertThat(withCharges(
+                        jobOf(Book.Story.CORRECTED, "month"),
+                        rows -> Stream.concat(rows, replaced.stream()).distinct()))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    @Test
+    void aRollUpThatSeesAPartOfARetiredNight() {
+        List<Delivery.Charge> retired = trial.chargesOf(jobOf(Book.Story.RETIRED, "a"));
+        List<Delivery.Charge> kept = trial.chargesOf(jobOf(Book.Story.RETIRED, "next"));
+        assertThat(withCharges(
+                        jobOf(Book.Story.RETIRED, "during"),
+                        _ -> Stream.concat(kept.stream(), retired.stream().skip(1))))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    /** Each is a night sent again, the loser of a race, a changed file under an old key, or a night that is short. */
+    @Test
+    void anyRefusedRequestThatIsPublishedInstead() {
+        List<Event.Refused> refusals = History.only(Event.Refused.class, sound).stream()
+                .filter(refused -> !refused.job().equals(jobOf(Book.Story.RETIRED, "a")))
+                .toList();
+        assertThat(refusals).hasSize(13);
+        Event.Listing last = History.only(Event.Listing.class, sound).getLast();
+        for (Event.Refused refused : refusals) {
+            Job job = refused.job();
+            SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>(last.runs());
+            runs.putIfAbsent(job.key(), filesOf("second"));
+            List<Event> events = new ArrayList<>(sound);
+            events.add(new Event.Told(
+                    refused.span(), job, new Event.Run(job.key(), "planted", "published", new TreeMap<>(), "")));
+            events.add(new Event.Listing(last.span(), runs));
+            assertThat(promisesOf(Stream.concat(
+                                    HistoryCheck.of(events).stream(),
+                                    BillCheck.of(
+                                            inBookOf(job, events),
+                                            each -> each.equals(job) ? delivered(job) : trial.chargesOf(each))
+                                            .stream())
+                            .toList()))
+                    .as("%s", job)
+                    .contains(Violation.Promise.BILLED_ONCE);
+        }
+    }
+
+    @Test
+    void aNextNightThatIsRefused() {
+        Job next = jobOf(Book.Story.SENT_AGAIN, "next");
+        Event refusal = new Event.Refused(
+                new Event.Span(0, 1),
+                next,
+                History.only(Event.Refused.class, sound).stream()
+                        .map(Event.Refused::reason)
+                        .collect(Collectors.joining())
+                        .replace(next.key(), ""));
+        assertThat(promisesOf(BillCheck.of(inBookOf(next, with(refusal)), trial::chargesOf)))
+                .containsExactly(Violation.Promise.FINISHES);
+    }
+
+    @Test
+    void aRunThatVanishesWithoutBeingRetired() {
+        assertThat(promisesOf(HistoryCheck.of(sound.stream()
+                        .filter(event -> !(event instanceof Event.Retired))
+                        .toList())))
+                .contains(Violation.Promise.WHOLE_AND_AFTER_COMMIT);
+    }
+
+    @Test
+    void aRetiredRunThatKeepsItsFiles() {
+        assertThat(broken(new Event.Retired(new Event.Span(0, 1), "second", filesOf("second"))))
+                .containsExactly(Violation.Promise.FINISHES);
+    }
+
+    private static Job jobOf(Book.Story story, String key) {
+        return Objects.requireNonNull(HistoryCheck.jobsOf(sound).get("book" + story.ordinal() + "-" + key));
+    }
+
+    /** Without the other books' submissions, so that their rows are not read again. */
+    private static List<Event> inBookOf(Job job, List<Event> events) {
+        return events.stream()
+                .filter(event -> !(event instanceof Event.Submitted sent)
+                        || sent.job()
+                                .order()
+                                .map(Order::book)
+                                .equals(job.order().map(Order::book)))
+                .toList();
+    }
+
+    private static List<Delivery.Charge> delivered(Job job) {
+        return job.order().orElseThrow().delivery().charges().toList();
+    }
+
+    private static List<Violation.Promise> withCharges(Job spoilt, UnaryOperator<Stream<Delivery.Charge>> spoil) {
+        return promisesOf(BillCheck.of(
+                inBookOf(spoilt, sound),
+                job -> job.equals(spoilt)
+                        ? spoil.apply(trial.chargesOf(job).stream()).toList()
+                        : trial.chargesOf(job)));
+    }
+
     private static Optional<Event.Status> unfinished(List<Event> events, String key) {
         return History.only(Event.Status.class, events).stream()
                 .filter(status ->
@@ -191,7 +326,7 @@ class PlantedFaultsTest {
                 .filter(event ->
                         !(event instanceof Event.Told told && !told.job().key().equals(key)))
                 .toList();
-        return promisesOf(RowCheck.of(ofKey, copy, trial.input));
+        return promisesOf(RowCheck.of(ofKey, copy::resolve, trial.input));
     }
 
     private static List<Violation.Promise> promisesOf(List<Violation> violations) {

@@ -1,21 +1,17 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.faults.Wait.inBackground;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /** Clients with random nights: alone, in pairs that race, with cancellations, and while there is no majority. */
 final class RandomClients {
-    /** With faults and a cancellation, a key may fail loudly. It must not keep failing. */
-    private static final int MOST_FAILURES = 5;
-
     private enum Manner {
         ALONE,
         SAME_JOB_TWICE,
@@ -40,7 +36,7 @@ final class RandomClients {
 
     /** The result fails unless the night is published in the end, or has lost its key to a rival. */
     CompletableFuture<Void> begin(int night) {
-        Job job = Job.of("night-" + night, anyOf(random, Pipeline.values()))
+        Job job = Job.of("night-" + night, anyOf(random, Pipeline.overInput()))
                 .planned(anyOf(random, "auto", "auto", "naive"), anyOf(random, "auto", "stream", "keep", "durable"))
                 .numbering(1 + random.nextInt(1000));
         Errand errand = new Errand(job, anyOf(random, Manner.values()), random.nextInt(4000));
@@ -81,26 +77,13 @@ final class RandomClients {
     }
 
     private void settle(Job job, List<Node> asked) {
-        List<String> errors = new ArrayList<>();
-        JsonNode run = trial.clients.submit(job, trial.input, asked).result();
-        for (;
-                run.path("state").asString().equals("failed");
-                run = trial.clients.submit(job, trial.input, asked).result()) {
-            errors.add(run.path("error").asString());
-            assertThat(errors).as("the failures of %s", job).hasSizeLessThan(MOST_FAILURES);
-        }
-        if (run.path("state").asString().equals("published")) {
+        if (trial.clients.settle(job, trial.input, asked)) {
             published.add(job.key());
         }
     }
 
     private static Job twinOf(Job job) {
         return job.named(job.key() + "-twin", job.night());
-    }
-
-    private static CompletableFuture<?> inBackground(Runnable work) {
-        return CompletableFuture.runAsync(
-                work, task -> Thread.ofPlatform().daemon().start(task));
     }
 
     @SafeVarargs

@@ -45,6 +45,7 @@ class RandomFaultsTest {
             Random seeds = new Random(seed);
             RandomFaults faults = new RandomFaults(trial, new Random(seeds.nextLong()));
             RandomClients clients = new RandomClients(trial, new Random(seeds.nextLong()));
+            Bookkeepers bookkeepers = new Bookkeepers(trial, new Random(seeds.nextLong()));
             long calmMillis = 0;
             for (int first = 0; first < nights; first += NIGHTS_AN_EPISODE) {
                 List<CompletableFuture<Void>> begun = IntStream.range(
@@ -56,6 +57,7 @@ class RandomFaultsTest {
                 begun.forEach(Wait::resultOf);
                 calmMillis = Math.max(calmMillis, (trial.history.now() - calmAt) / 1000);
             }
+            SortedMap<Book.Story, Integer> books = bookkeepers.finish();
             List<Event> events = trial.check();
             assertThat(faults.struck()).isNotEmpty();
             System.out.println(ApiJson.MAPPER.writeValueAsString(new Summary(
@@ -63,6 +65,8 @@ class RandomFaultsTest {
                     setup,
                     nights,
                     HistoryCheck.jobsOf(events).size(),
+                    History.only(Event.Refused.class, events).size(),
+                    books,
                     runsStruck(events),
                     keysSentInOutages(events),
                     failures(events),
@@ -78,6 +82,8 @@ class RandomFaultsTest {
             Setup setup,
             int nights,
             int published,
+            int refused,
+            SortedMap<Book.Story, Integer> books,
             long runsStruck,
             long keysSentInOutages,
             List<String> failures,
@@ -111,9 +117,12 @@ class RandomFaultsTest {
     }
 
     private static List<String> failures(List<Event> events) {
+        List<String> refusals = History.only(Event.Refused.class, events).stream()
+                .map(Event.Refused::reason)
+                .toList();
         return History.only(Event.Told.class, events).stream()
                 .map(Event.Told::run)
-                .filter(run -> run.state().equals("failed"))
+                .filter(run -> run.state().equals("failed") && !refusals.contains(run.error()))
                 .distinct()
                 .map(run -> run.key() + ": " + run.error())
                 .toList();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.sql.Sql;
@@ -31,15 +32,16 @@ final class RowCheck {
         this.job = job;
     }
 
-    static List<Violation> of(List<Event> events, Path warehouse, Path input) {
+    /** @param tablesOf the folder of a key's tables */
+    static List<Violation> of(List<Event> events, Function<String, Path> tablesOf, Path input) {
         List<Event.Run> runs =
                 History.only(Event.Status.class, events).getLast().runs();
         SortedMap<String, Job> jobs = HistoryCheck.jobsOf(events);
         return runs.stream()
                 .filter(run -> run.committed() && jobs.containsKey(run.key()))
-                .flatMap(run -> of(
-                        Objects.requireNonNull(jobs.get(run.key())), run.series(), warehouse.resolve(run.key()), input)
-                        .stream())
+                .flatMap(run ->
+                        of(Objects.requireNonNull(jobs.get(run.key())), run.series(), tablesOf.apply(run.key()), input)
+                                .stream())
                 .toList();
     }
 
@@ -51,8 +53,11 @@ final class RowCheck {
                     "SET threads = 2; SET TimeZone = 'UTC'; SET file_search_path = " + Sql.literal(input.toString()));
             check.attach(run);
             check.numbersAreThoseTold(told);
-            check.runReference(told);
-            check.tablesAreEqual();
+            // The rows of a book depend on its other runs, so BillCheck has those.
+            if (job.order().isEmpty()) {
+                check.runReference(told);
+                check.tablesAreEqual();
+            }
             return check.violations;
         } catch (SQLException | IOException e) {
             return List.of(new Violation(Violation.Promise.EQUAL_TO_ONE_MACHINE, job.key() + ": " + e.getMessage()));

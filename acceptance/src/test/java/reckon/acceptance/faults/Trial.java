@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.client.Client;
+import reckon.sql.Sql;
 
 /**
  * A cluster with its faults, clients and readers. Its history and the nodes' logs stay under acceptance/target/faults,
@@ -24,6 +26,8 @@ final class Trial implements AutoCloseable {
     final Cluster cluster;
     final Faults faults;
     final Clients clients;
+    final Deliveries deliveries;
+    final Retirements retirements;
     private final Readers readers;
     private boolean passed;
 
@@ -41,6 +45,8 @@ final class Trial implements AutoCloseable {
         setup.machines().forEach(machine -> cluster.addWorker(machine, MEMORY));
         faults = new Faults(cluster, history);
         clients = new Clients(cluster, history);
+        deliveries = new Deliveries(folder, input, cluster.disks);
+        retirements = new Retirements(cluster, history, retired());
         readers = new Readers(cluster, history);
     }
 
@@ -71,6 +77,7 @@ final class Trial implements AutoCloseable {
                 "every run has ended",
                 () -> cluster.status().path("runs").valueStream().allMatch(Client::hasEnded));
         Wait.until("scratch and staging are empty again", () -> leftovers().isEmpty());
+        Wait.until("the files of retired runs are gone", retirements::areDone);
         readers.finish();
         readers.askLeader();
         cluster.nodes().forEach(Node::destroy);
@@ -94,8 +101,31 @@ final class Trial implements AutoCloseable {
     }
 
     List<Violation> violations(List<Event> events) {
-        return Stream.concat(HistoryCheck.of(events).stream(), RowCheck.of(events, cluster.warehouse(), input).stream())
+        return Stream.of(
+                        HistoryCheck.of(events),
+                        RowCheck.of(events, this::tablesOf, input),
+                        BillCheck.of(events, this::chargesOf))
+                .flatMap(List::stream)
                 .toList();
+    }
+
+    /** What a job of a book has billed, or its roll-up has seen. */
+    List<Delivery.Charge> chargesOf(Job job) {
+        Path table = tablesOf(job.key()).resolve(job.pipeline() == Pipeline.ROLL_UP ? "seen" : "billed");
+        return RunningCluster.rows(
+                        "SELECT shipment, customer, cents FROM read_parquet(" + Sql.literal(table + "/*") + ")")
+                .stream()
+                .map(row -> Stream.of(row.split(",")).mapToLong(Long::parseLong).toArray())
+                .map(row -> new Delivery.Charge(row[0], row[1], row[2]))
+                .toList();
+    }
+
+    private Path tablesOf(String key) {
+        return (Files.exists(retired().resolve(key)) ? retired() : cluster.warehouse()).resolve(key);
+    }
+
+    private Path retired() {
+        return folder.resolve("retired");
     }
 
     @Override
@@ -109,7 +139,12 @@ final class Trial implements AutoCloseable {
             cluster.nodes().forEach(Node::destroy);
         }
         if (passed) {
-            for (Path bulky : List.of(folder.resolve("nodes"), cluster.warehouse(), cluster.staging())) {
+            for (Path bulky : List.of(
+                    folder.resolve("nodes"),
+                    cluster.warehouse(),
+                    cluster.staging(),
+                    retired(),
+                    folder.resolve(Deliveries.NAME))) {
                 FileUtils.deleteDirectory(bulky.toFile());
             }
         }

@@ -26,6 +26,11 @@ final class Wait {
         return work.join();
     }
 
+    static CompletableFuture<Void> inBackground(Runnable work) {
+        return CompletableFuture.runAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
+    }
+
     static void millis(long millis) {
         try {
             Thread.sleep(millis);
