@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Column;
 import reckon.plan.OrderSensitivity;
@@ -70,17 +71,30 @@ final class EqualValues {
         return "arg_" + function + "(" + value + ", row(" + value + ", " + String.join(", ", forms(value, type)) + "))";
     }
 
-    /** Sort keys that part equal values. Numbers and intervals get the order of their bits, as in the Java operators. */
+    /** Sort keys that part equal values. They get the order of their bits, as in the Java operators. */
     static List<String> forms(String value, Type type) {
         if (!type.hidesDifferences()) {
             return List.of();
         }
-        if (type.isFloatingPoint()) {
-            return List.of("NOT signbit(" + value + ")");
-        }
-        return type.kind() == Type.Kind.INTERVAL
-                ? List.of("hour(" + value + ")", "day(" + value + ") & 4294967295")
-                : List.of("CAST(" + value + " AS VARCHAR)");
+        return switch (type.kind()) {
+            case INTERVAL -> List.of("hour(" + value + ")", "day(" + value + ") & 4294967295");
+            case LIST, ARRAY -> formsOfElements(value, type.children().getFirst());
+            case MAP -> formsOfElements("map_entries(" + value + ")", Types.tuple(type.children()));
+            case STRUCT ->
+                IntStream.range(0, type.children().size())
+                        .boxed()
+                        .flatMap(i ->
+                                forms(
+                                        "struct_extract_at(" + value + ", " + (i + 1) + ")",
+                                        type.children().get(i))
+                                        .stream())
+                        .toList();
+            default -> List.of("NOT signbit(" + value + ")");
+        };
+    }
+
+    private static List<String> formsOfElements(String list, Type element) {
+        return List.of("list_transform(" + list + ", lambda element: " + row(forms("element", element)) + ")");
     }
 
     private static String row(List<String> values) {

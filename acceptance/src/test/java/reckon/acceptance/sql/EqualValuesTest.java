@@ -74,6 +74,19 @@ class EqualValuesTest {
         assertThat(text("backwards", "odd + k * k", query)).isEqualTo(text("forwards", "odd + k * k", query));
     }
 
+    /** The first window is Java's, and the second DuckDB's. */
+    @ParameterizedTest
+    @ValueSource(strings = {"[@]", "{'n': 1, 'at': array_value(@)}", "MAP {1: [NULL, @]}"})
+    void bothKindsOfOperatorBreakATieOfNestedValuesAlike(String nesting) {
+        for (String pair : PAIRS) {
+            String value = nesting.replace("@", pair);
+            assertThat(text("forwards", value, "SELECT x, row_number() OVER (ORDER BY x) FROM t"))
+                    .as(value)
+                    .isEqualTo(text(
+                            "forwards", value, "SELECT x, count(*) OVER (ORDER BY x ROWS UNBOUNDED PRECEDING) FROM t"));
+        }
+    }
+
     @Test
     void arrivalDoesNotShowInAMedian() {
         String query = "SELECT median(x), quantile_disc(x, 0.1), mode(x) FROM t";
