@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +48,18 @@ public record ReferenceRun(
      * @return the names of the tables
      */
     public List<String> run(String fileName, String sql, Path out) {
+        return run(fileName, sql, out, SourceSpec::globs);
+    }
+
+    /** @param earlier the paths in the warehouse for a source under {@code published/} */
+    public List<String> run(String fileName, String sql, Path out, Function<SourceSpec, List<String>> earlier) {
         try {
             Path target = Files.createDirectories(out).toRealPath();
             // A folder such as day=2027-01-04 above the input would become a column, so files are read through links.
             Path links = Files.createTempDirectory("reckon-reference");
             Path spill = target.resolve(".spill-" + links.getFileName());
             try {
-                return run(fileName, sql, target, links, spill);
+                return run(fileName, sql, target, links, spill, earlier);
             } finally {
                 for (Path link : List.of(links.resolve("input"), links.resolve("published"), links)) {
                     Files.deleteIfExists(link);
@@ -67,7 +73,8 @@ public record ReferenceRun(
         }
     }
 
-    private List<String> run(String fileName, String sql, Path out, Path links, Path spill)
+    private List<String> run(
+            String fileName, String sql, Path out, Path links, Path spill, Function<SourceSpec, List<String>> earlier)
             throws IOException, SQLException {
         if (!Files.isDirectory(input)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the input " + input + " is not a folder");
@@ -89,8 +96,10 @@ public record ReferenceRun(
                 each.setVariables(variables);
                 each.execute(nextNumber());
             }
-            ReferenceStatements statements =
-                    new ReferenceStatements(session, empty, spec -> read(session, spec, links));
+            ReferenceStatements statements = new ReferenceStatements(
+                    session,
+                    empty,
+                    spec -> read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
             for (Definition definition : definitions) {
                 line = definition.line();
                 statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
@@ -112,12 +121,14 @@ public record ReferenceRun(
                 + " ELSE 0 END AS BIGINT)";
     }
 
-    private static String read(Session session, SourceSpec spec, Path links) {
+    private static String read(Session session, SourceSpec spec, List<String> globs, Path links) {
         String root = links.resolve(spec.published() ? "published" : "input") + "/";
-        String paths = Sql.list(spec.globs().stream().map(glob -> root + glob).toList());
+        String paths = Sql.list(globs.stream().map(glob -> root + glob).toList());
         SortedMap<String, String> options = new TreeMap<>(spec.options());
         String declared = spec.published() ? options.remove("columns") : null;
-        if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
+        if (declared != null
+                && (globs.isEmpty()
+                        || session.column("FROM glob(" + paths + ")").isEmpty())) {
             return "(SELECT unnest(json_transform('{}', to_json(" + declared + "))) LIMIT 0)";
         }
         String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths

@@ -154,6 +154,13 @@ class EarlierRunsTest {
         assertThat(listed("day-2").path("replaced_by").asString()).isEqualTo("fix");
         assertThat(table(listed("day-2"), "fixed")).hasSize(3);
 
+        Path out = folder.resolve("reference");
+        Path all = cluster.pipeline("CREATE TABLE t AS SELECT no FROM 'published/day-*/fixed/*.parquet'");
+        Reckon.call("reference", all, "--input", cluster.input(), "--out", out, "--warehouse", cluster.warehouse())
+                .expect(0);
+        assertThat(RunningCluster.rows("FROM '" + out + "/t/*.parquet' ORDER BY no"))
+                .containsExactly("1", "2", "6", "7");
+
         assertThat(table(publish("day-3", numbered("fixed", "day-*/fixed/*.parquet", 6)), "fixed"))
                 .containsExactly("4,8", "5,9");
         assertThat(cluster.run("fix-2", corrected, "--replaces", "day-2")
