@@ -17,6 +17,7 @@ import reckon.input.csv.ColumnTypes;
 import reckon.input.csv.CsvDialect;
 import reckon.input.csv.CsvOptions;
 import reckon.input.csv.CsvOutline;
+import reckon.plan.ReckonException;
 
 /** Describes a site's CSV files. Each is read by its own header. A few vote on the types, and one of each dialect. */
 final class CsvSurvey {
@@ -25,8 +26,15 @@ final class CsvSurvey {
     private static final int BYTES_OF_A_LARGE_SAMPLE = 8 << 20;
     private static final int BYTES_OF_A_NEW_DIALECT = 256 << 10;
 
+    /** Of all the different headers of one source. They go into its plan. */
+    private static final long MAX_HEADER_CHARACTERS = 16 << 20;
+
+    private static final long CHARACTERS_A_COLUMN = 32;
+
     private final Store store;
     private final CsvOptions options;
+    private final Map<CsvDialect, CsvDialect> dialects = new HashMap<>();
+    private long headerCharacters;
     private final Map<String, Layout> byVoter = new HashMap<>();
     private final Map<CsvDialect, Layout> byDialect = new HashMap<>();
     /** One reason for each text column is enough, and lets the files share their layout. */
@@ -50,7 +58,7 @@ final class CsvSurvey {
                                 file.isVersioned()
                                         ? entry.version()
                                         : Fingerprint.ofCsv(file).text(),
-                                CsvOutline.of(file, options))));
+                                shared(CsvOutline.of(file, options)))));
         List<Found> filled =
                 files.stream().filter(file -> file.outline.rows() > 0).toList();
         int count = Math.min(VOTERS, filled.size());
@@ -62,6 +70,22 @@ final class CsvSurvey {
         vote(ofNewDialects(filled), BYTES_OF_A_NEW_DIALECT);
         vote(ofNewDialects(files), BYTES_OF_A_NEW_DIALECT);
         return survey(files);
+    }
+
+    /** Files with the same header hold one copy of it. */
+    private synchronized CsvOutline shared(CsvOutline outline) {
+        CsvDialect dialect = dialects.computeIfAbsent(outline.dialect(), first -> {
+            headerCharacters += first.header().length()
+                    + CHARACTERS_A_COLUMN * first.columns().size();
+            if (headerCharacters > MAX_HEADER_CHARACTERS) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "with this file, the different headers of one input are too many to plan with."
+                                + " Write the files with the same columns in the same order.");
+            }
+            return first;
+        });
+        return new CsvOutline(dialect, outline.rows(), outline.pieces());
     }
 
     private <T> T reading(Store.Entry entry, Function<OpenFile, T> work) {

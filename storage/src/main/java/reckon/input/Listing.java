@@ -16,7 +16,7 @@ import reckon.plan.ReckonException;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */
 final class Listing {
-    /** Each takes about a kilobyte of the leader's memory while a run is admitted. */
+    /** Each takes a few kilobytes of the leader's memory while a run is admitted. */
     static final int MAX_FILES = 500_000;
 
     private static final int MAX_NAMED = 5;

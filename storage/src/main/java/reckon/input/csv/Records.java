@@ -14,6 +14,9 @@ final class Records {
     static final int WINDOW_FIELDS = 1 << 17;
     static final int MAX_HEAD_FIELDS = 1 << 22;
 
+    /** In fields. Describing each line of a head that has only bad ones would take a gigabyte. */
+    private static final int WORK_OF_A_BAD_LINE = 1 << 8;
+
     private final CsvDialect dialect;
     private final TextBuffer text;
     private final Consumer<BadRecord> bad;
@@ -82,6 +85,7 @@ final class Records {
             if (fault == null) {
                 rows++;
             } else {
+                work += WORK_OF_A_BAD_LINE;
                 bad.accept(describe(from, next, null, fault));
             }
         }
