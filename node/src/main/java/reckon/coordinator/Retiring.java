@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
@@ -20,11 +21,15 @@ record Retiring(Majority majority, Warehouse warehouse) implements Chores.Chore 
                 .toList();
     }
 
-    /** A queued run reads nothing yet, and is planned again before it starts. */
+    /** A queued run is planned again before it starts. One that is not visible yet may have to be made again. */
     static List<Run> readersOf(Run run, LedgerView view) {
-        return view.undecided().stream()
-                .filter(reader -> reader.state() == Run.State.RUNNING
-                        && view.execution(reader.id()).orElseThrow().seen().contains(run.id()))
+        Stream<Run> committed = view.unpublished().stream()
+                .flatMap(publication -> view.runById(publication.receipt().runId()).stream());
+        return Stream.concat(view.undecided().stream(), committed)
+                .filter(reader -> reader.state() != Run.State.QUEUED
+                        && view.execution(reader.id())
+                                .filter(execution -> execution.seen().contains(run.id()))
+                                .isPresent())
                 .toList();
     }
 

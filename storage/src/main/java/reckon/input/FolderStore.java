@@ -30,7 +30,7 @@ final class FolderStore implements Store {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
             for (Glob glob : globs) {
-                // A warehouse that cannot be examined must not pass for one in which nothing was billed yet.
+                // A folder that cannot be examined must not pass for an empty one.
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
                     Listing listing = new Listing(glob);
                     visit(confined(glob.prefix()), glob.prefix(), glob, listing);

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.parquet.Footer;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.TaskReport.OutputFile;
 
 class ChangingFilesTest extends InputFixture {
     @ParameterizedTest
@@ -92,10 +93,13 @@ class ChangingFilesTest extends InputFixture {
                 List.of("monday/lines/*.parquet"),
                 new TreeMap<>(Map.of("columns", "{id: 'BIGINT'}")),
                 true);
-        assertThat(input.pin(billed).files()).isEmpty();
-
+        var file = new PublishedFile(
+                "monday", "monday/lines/0.parquet", new OutputFile("lines", "monday/lines/0.parquet", 1, 1));
         Files.createSymbolicLink(input.root.resolve("monday"), input.root.resolve("monday"));
-        assertFails(TRANSIENT, () -> input.pin(billed), "Cannot read", "monday");
+        try (Catalog catalog = Catalog.shared(input.site, "", input.root.toString())) {
+            catalog.show(_ -> List.of(file));
+            assertFails(TRANSIENT, () -> catalog.pin(billed), "Cannot read", "monday");
+        }
     }
 
     @Test
