@@ -160,7 +160,7 @@ final class Admission {
         laps.time(
                 "writers",
                 () -> new Delivery(input, request.expect())
-                        .requireFinished(billing.stages().sources()));
+                        .awaitWriters(billing.stages().sources()));
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         Night night = laps.time("twins", () -> repeats.nightOf(submission));

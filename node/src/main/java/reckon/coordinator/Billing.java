@@ -153,14 +153,18 @@ final class Billing {
         boolean whole =
                 small || (variables.isEmpty() && sampled.isEmpty() && readsRepeatingRows(index, read, planning));
         sources.set(index, RowSampler.ask(source, whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED));
+        boolean text = source.spec().format() == SourceSpec.Format.CSV;
         sampled.add(new Night.Billed(
                 index,
                 source.spec().globs().getFirst() + (source.spec().globs().size() > 1 ? " and others" : ""),
-                source.spec().format(),
                 RowSampler.fieldsOf(source, read),
-                hashOf(List.of(
-                        source.spec().options(),
-                        source.spec().format() == SourceSpec.Format.CSV ? request.timeZone() : "")),
+                text
+                        ? ""
+                        : hashOf(source.fields().stream()
+                                .map(field -> field.type().sql())
+                                .sorted()
+                                .toList()),
+                hashOf(List.of(source.spec().options(), text ? request.timeZone() : "")),
                 RowSample.NONE));
     }
 

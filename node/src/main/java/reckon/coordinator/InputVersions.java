@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
+import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
@@ -44,6 +45,8 @@ record InputVersions(Records records, InputFiles input) {
             });
             return night;
         }
+        new Delivery(input, active.plan().request().expect())
+                .requireFinished(sources, active.run().admittedAtMillis());
         byte[] bytes = record.encode();
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
         records.create(name, bytes);

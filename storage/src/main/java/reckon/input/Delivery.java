@@ -5,10 +5,13 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -27,6 +30,7 @@ public final class Delivery {
     /** A file that ends where a writer's buffer would is more likely to be unfinished. */
     private static final Duration QUIET_AFTER_A_BLOCK = Duration.ofSeconds(12);
 
+    private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
     private static final int BLOCK_BYTES = 1 << 10;
     private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
     private static final int MAX_NAMED = 1_000;
@@ -83,42 +87,60 @@ public final class Delivery {
         return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
     }
 
-    /** Waits until every plain CSV file whose size is not listed has been quiet, and refuses one that grows meanwhile. */
-    public void requireFinished(List<Source> sources) {
-        SortedMap<String, Long> fresh = new TreeMap<>();
-        long waitMillis = 0;
+    /** Waits until the files that may still grow have been quiet, and refuses one that grows meanwhile. */
+    public void awaitWriters(List<Source> sources) {
+        Map<PinnedFile, Long> recent = mayStillGrow(sources, System.currentTimeMillis());
+        recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
+        try {
+            Thread.sleep(recent.entrySet().stream()
+                    .mapToLong(file -> quietLeft(file.getKey(), file.getValue()))
+                    .reduce(0, Math::max));
+        } catch (InterruptedException e) {
+            throw Parallel.interrupted(e);
+        }
+        requireSizes(recent.keySet());
+    }
+
+    /** Before the commit. A slow writer may have gone on after its file was read. */
+    public void requireFinished(List<Source> sources, long admittedMillis) {
+        requireSizes(mayStillGrow(sources, admittedMillis).keySet());
+    }
+
+    /** The plain CSV files whose size is not listed and that were written not long before, with that time. */
+    private Map<PinnedFile, Long> mayStillGrow(List<Source> sources, long millis) {
+        Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
             if (source.spec().format() == SourceSpec.Format.CSV) {
-                Map<String, Long> written = InputFiles.writtenMillis(source);
+                Map<String, Long> times = InputFiles.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
-                    long left = quietLeft(file, written.getOrDefault(file.path(), 0L));
-                    if (left > 0) {
-                        fresh.put(file.path(), file.bytes());
-                        waitMillis = Math.max(waitMillis, left);
+                    long written = times.getOrDefault(file.path(), 0L);
+                    if (written > millis - LONGEST_STALL.toMillis()
+                            && listedBytes(file.path()) == null
+                            && !COMPRESSED.matcher(file.path()).find()) {
+                        recent.put(file, written);
                     }
                 }
             }
         }
-        try {
-            Thread.sleep(waitMillis);
-        } catch (InterruptedException e) {
-            throw Parallel.interrupted(e);
-        }
-        Map<String, Long> now = files.sizesOf(fresh.keySet());
-        fresh.forEach((path, bytes) -> {
-            if (!bytes.equals(now.getOrDefault(path, bytes))) {
+        return recent;
+    }
+
+    private void requireSizes(Set<PinnedFile> pinned) {
+        Map<String, Collection<String>> holders = new HashMap<>();
+        pinned.forEach(file -> holders.put(file.path(), file.holders()));
+        Map<String, Long> now = files.sizesOf(holders.keySet(), path -> holders.getOrDefault(path, List.of()));
+        for (PinnedFile file : pinned) {
+            long bytes = now.getOrDefault(file.path(), file.bytes());
+            if (bytes != file.bytes()) {
                 throw new ReckonException(
                         DATA,
                         "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
-                                .formatted(path, bytes, now.get(path)));
+                                .formatted(file.path(), file.bytes(), bytes));
             }
-        });
+        }
     }
 
-    private long quietLeft(PinnedFile file, long writtenMillis) {
-        if (listedBytes(file.path()) != null || COMPRESSED.matcher(file.path()).find()) {
-            return 0;
-        }
+    private static long quietLeft(PinnedFile file, long writtenMillis) {
         long quiet = (file.bytes() > 0 && file.bytes() % BLOCK_BYTES == 0 ? QUIET_AFTER_A_BLOCK : QUIET).toMillis();
         return Math.min(quiet, writtenMillis + quiet - System.currentTimeMillis());
     }

@@ -42,13 +42,17 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
     }
 
     /** Of those that are there. */
-    public Map<String, Long> sizesOf(Collection<String> paths) {
+    Map<String, Long> sizesOf(Collection<String> paths) {
+        return sizesOf(paths, _ -> machines.keySet());
+    }
+
+    Map<String, Long> sizesOf(Collection<String> paths, Function<String, Collection<String>> holders) {
         List<Wanted> wanted =
                 paths.stream().map(path -> new Wanted(path, List.of())).toList();
         Map<String, Long> sizes = new HashMap<>();
         ask(
                 wanted,
-                _ -> machines.keySet(),
+                holders,
                 false,
                 found -> sizes.put(found.path(), found.bytes()),
                 () -> sizes.size() == paths.size());

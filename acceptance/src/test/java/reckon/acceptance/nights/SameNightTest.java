@@ -102,6 +102,17 @@ class SameNightTest {
     }
 
     @Test
+    void norDoesAColumnThatIsAddedOrChangesItsType() throws IOException {
+        office.publish("first", BILLING);
+        office.remove("events");
+        office.write("events/a.parquet", "SELECT *, 1 AS batch FROM (" + events(0, 2000) + ")");
+        office.assertBilled(BILLING);
+        office.write(
+                "events/a.parquet", "SELECT * REPLACE (seen::TIMESTAMP_NS AS seen) FROM (" + events(0, 2000) + ")");
+        office.assertBilled(BILLING);
+    }
+
+    @Test
     void norDoesCsvThatAnotherToolHasWritten() {
         String sql = BILLING.replace("read_parquet('events/*.parquet')", "read_csv('events.csv')");
         office.write("events.csv", events(0, 2000));
@@ -174,6 +185,8 @@ class SameNightTest {
         office.write("large/a.parquet", wide.formatted(events(100_000, 4_200_000)));
         office.assertBilled(sql);
         office.assertBilled(sql.replace("max(seen)", "sum(weight)"));
+        office.assertBilled(
+                sql.replace("max(seen)", "sum(weight)").replace("GROUP BY", "WHERE note = 'dock 3' GROUP BY"));
         office.write("large/a.parquet", wide.formatted(events(3_800_000, 7_900_000)));
         office.publish("second", sql);
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import reckon.plan.SourceSpec;
 
 /**
  * What a run bills, as far as the ledger needs it to refuse a second bill. Admission settles all but the samples, which
@@ -35,13 +34,13 @@ public record Night(
      * @param source its index in the run's plan
      * @param name for messages
      * @param fields a hash of the names of its columns
+     * @param types a hash of their types in the files, where CSV has only text
      * @param reading a hash of what turns its bytes into values, such as a format of dates
      */
-    public record Billed(
-            int source, String name, SourceSpec.Format format, String fields, String reading, RowSample sample) {
+    public record Billed(int source, String name, String fields, String types, String reading, RowSample sample) {
         private boolean mostlyShares(Billed other) {
             Optional<Boolean> whole = sample.sharesWholeRows(other.sample);
-            if (whole.isPresent() && (whole.get() || (format == other.format && fields.equals(other.fields)))) {
+            if (whole.isPresent() && (whole.get() || (fields.equals(other.fields) && types.equals(other.types)))) {
                 return whole.get();
             }
             // The events have the same values as the customers in the column that joins them.
@@ -68,8 +67,8 @@ public record Night(
             sampled.add(new Billed(
                     billed.source(),
                     billed.name(),
-                    billed.format(),
                     billed.fields(),
+                    billed.types(),
                     billed.reading(),
                     sampled.isEmpty() ? sample : sample.brief()));
         }

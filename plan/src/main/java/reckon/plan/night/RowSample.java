@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +20,7 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
 
     public static final int WHOLE_HASHES = 128;
     public static final int SCANNED_HASHES = 128;
-    public static final int COLUMN_HASHES = 32;
+    public static final int COLUMN_HASHES = 64;
 
     /** A column with fewer values, such as a status, is the same every night. */
     private static final int LEAST_COLUMN_HASHES = 16;
@@ -33,26 +34,29 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
 
     /** Whether most whole rows are shared. Empty unless both have them. */
     Optional<Boolean> sharesWholeRows(RowSample other) {
-        return whole == null || other.whole == null ? Optional.empty() : Optional.of(whole.mostlyShares(other.whole));
+        return whole == null || other.whole == null
+                ? Optional.empty()
+                : Optional.of(whole.overlap(other.whole).isMost());
     }
 
-    /** By rows if both were scanned for the same columns, and else by the single columns that both have. */
+    /**
+     * By rows if both were scanned for the same columns. If not, or if one's filters passed so few rows that little can be
+     * compared, the single columns that both have count too.
+     */
     boolean sharesWhatIsRead(RowSample other) {
-        List<Boolean> byRows = verdicts(scanned, other.scanned, 0);
-        if (!byRows.isEmpty()) {
-            return !byRows.contains(false);
+        List<Overlap> evidence = new ArrayList<>(overlaps(scanned, other.scanned, 1));
+        if (evidence.isEmpty() || !evidence.stream().allMatch(Overlap::isAmple)) {
+            evidence.addAll(overlaps(columns, other.columns, LEAST_COLUMN_HASHES));
         }
-        List<Boolean> byColumns = verdicts(columns, other.columns, LEAST_COLUMN_HASHES);
-        return !byColumns.isEmpty() && !byColumns.contains(false);
+        return evidence.stream().noneMatch(Overlap::isLittle)
+                && evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost();
     }
 
     /** Whether the same scans were made of both, and their filters let no row through twice. */
     boolean selectsOtherRows(RowSample other) {
         return !scanned.isEmpty()
                 && scanned.keySet().equals(other.scanned.keySet())
-                && scanned.entrySet().stream()
-                        .allMatch(
-                                own -> own.getValue().avoids(other.scanned.getOrDefault(own.getKey(), own.getValue())));
+                && overlaps(scanned, other.scanned, 0).stream().allMatch(Overlap::isNothing);
     }
 
     /** For a source that is not the largest: only the best of what it has, to keep the ledger small. */
@@ -60,16 +64,15 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
         return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns);
     }
 
-    private static List<Boolean> verdicts(Map<String, Sketch> own, Map<String, Sketch> others, int leastHashes) {
-        return own.entrySet().stream()
-                .filter(entry -> entry.getValue().hashes().size() >= leastHashes)
-                .<Boolean>mapMulti((entry, verdicts) -> {
-                    Sketch other = others.get(entry.getKey());
-                    if (other != null && other.hashes().size() >= leastHashes) {
-                        verdicts.accept(entry.getValue().mostlyShares(other));
-                    }
-                })
-                .toList();
+    private static List<Overlap> overlaps(Map<String, Sketch> own, Map<String, Sketch> others, int leastHashes) {
+        List<Overlap> overlaps = new ArrayList<>();
+        own.forEach((name, sketch) -> {
+            Sketch other = others.get(name);
+            if (other != null && Math.min(sketch.hashes().size(), other.hashes().size()) >= leastHashes) {
+                overlaps.add(sketch.overlap(other));
+            }
+        });
+        return overlaps;
     }
 
     private static SortedMap<String, Sketch> union(

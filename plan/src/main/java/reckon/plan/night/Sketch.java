@@ -1,6 +1,5 @@
 package reckon.plan.night;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -13,9 +12,6 @@ import java.util.stream.Stream;
  * @param hashes ascending, distinct and not negative
  */
 public record Sketch(long limit, List<Long> hashes) {
-    /** One or two members of a much smaller set say nothing of the rest. */
-    private static final int LEAST_EVIDENCE = 3;
-
     /** The sketch of both sets together, with at most so many hashes. */
     public Sketch union(Sketch other, int size) {
         long common = Math.min(limit, other.limit);
@@ -28,21 +24,14 @@ public record Sketch(long limit, List<Long> hashes) {
                 : new Sketch(both.get(size - 1), List.copyOf(both.subList(0, size)));
     }
 
-    /** Whether more than half of the smaller set is in the larger. */
-    public boolean mostlyShares(Sketch other) {
+    Overlap overlap(Sketch other) {
         long common = Math.min(limit, other.limit);
         Set<Long> own = Set.copyOf(upTo(common));
         List<Long> others = other.upTo(common);
-        long shared = others.stream().filter(own::contains).count();
-        return 2 * shared > Math.min(own.size(), others.size())
-                && (shared >= LEAST_EVIDENCE || common == Long.MAX_VALUE);
-    }
-
-    /** Whether both have members, as far as they can be compared, and none in common. */
-    boolean avoids(Sketch other) {
-        long common = Math.min(limit, other.limit);
-        int smaller = Math.min(upTo(common).size(), other.upTo(common).size());
-        return smaller >= (common == Long.MAX_VALUE ? 1 : LEAST_EVIDENCE) && Collections.disjoint(hashes, other.hashes);
+        return new Overlap(
+                (int) others.stream().filter(own::contains).count(),
+                Math.min(own.size(), others.size()),
+                common == Long.MAX_VALUE);
     }
 
     private List<Long> upTo(long highest) {

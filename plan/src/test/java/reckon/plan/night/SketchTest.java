@@ -28,16 +28,16 @@ class SketchTest {
     })
     void decidesByTheShareOfTheSmallerSet(int first, int end, boolean same) {
         for (int trial = 0; trial < TRIALS; trial++) {
-            assertThat(sketch(trial, 0, 4000).mostlyShares(sketch(trial, first, end)))
+            assertThat(sketch(trial, 0, 4000).overlap(sketch(trial, first, end)).isMost())
                     .isEqualTo(same);
         }
     }
 
     @Test
     void isExactForSmallSets() {
-        assertThat(sketch(0, 0, 1).mostlyShares(sketch(0, 0, 2))).isTrue();
-        assertThat(sketch(0, 0, 2).mostlyShares(sketch(0, 1, 3))).isFalse();
-        assertThat(EMPTY.mostlyShares(EMPTY)).isFalse();
+        assertThat(sketch(0, 0, 1).overlap(sketch(0, 0, 2)).isMost()).isTrue();
+        assertThat(sketch(0, 0, 2).overlap(sketch(0, 1, 3)).isMost()).isFalse();
+        assertThat(EMPTY.overlap(EMPTY).isMost()).isFalse();
     }
 
     @Test
