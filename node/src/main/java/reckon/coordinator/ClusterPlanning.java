@@ -129,6 +129,11 @@ final class ClusterPlanning {
         }
         throw new ReckonException(
                 ReckonException.Kind.TRANSIENT,
-                "no worker has been reachable for " + WAIT_FOR_WORKERS.toSeconds() + " s");
+                "no worker has been reachable for " + WAIT_FOR_WORKERS.toSeconds() + " s"
+                        + scheduler.keptOut().all().stream()
+                                .findFirst()
+                                .map(out -> "; %s is kept out, since %s"
+                                        .formatted(out.worker().id(), out.cause()))
+                                .orElse(""));
     }
 }

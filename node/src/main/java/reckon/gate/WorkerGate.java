@@ -42,6 +42,14 @@ public final class WorkerGate {
         latest = welcome;
         boolean isNews = before == null || !asksTheSame(before, welcome);
         cleared &= before != null && isSameWarehouse(before, welcome);
+        if (welcome.mark() == null) {
+            // A new cluster's leader needs a moment, which is no cause for alarm.
+            lookedNanos = isNews ? System.nanoTime() : lookedNanos;
+            if (hasPassed(SLOW_LOOK)) {
+                decline.accept(welcome.invite().leader(), "the ledger has not taken over " + welcome.warehouse());
+            }
+            return;
+        }
         if (isNews || (!cleared && hasPassed(BETWEEN_LOOKS))) {
             lookAgain();
         }
@@ -57,7 +65,7 @@ public final class WorkerGate {
     /** A mount can go at any time, so this is also called when a run begins. */
     public synchronized void lookAgain() {
         GateMessage.Welcome asked = latest;
-        if (asked != null && !looking) {
+        if (asked != null && asked.mark() != null && !looking) {
             looking = true;
             lookedNanos = System.nanoTime();
             boolean wasCleared = cleared;
@@ -87,10 +95,7 @@ public final class WorkerGate {
     }
 
     private static Optional<String> look(GateMessage.Welcome asked, boolean wasCleared) {
-        WarehouseMark mark = asked.mark();
-        if (mark == null) {
-            return Optional.of("the ledger has not taken the warehouse " + asked.warehouse() + " over yet");
-        }
+        WarehouseMark mark = Objects.requireNonNull(asked.mark());
         try {
             Warehouse warehouse = Warehouse.open(asked.warehouse());
             Logbook logbook = new Logbook(warehouse);

@@ -44,8 +44,10 @@ final class FolderWarehouse implements Warehouse {
     public void checkPlaceOf(String key) {
         Path place = layout.run(key);
         try {
+            // A rename replaces an empty folder, but no link.
             if (Files.isRegularFile(place)
-                    || (!disk.list(place).isEmpty() && read(place, false).isEmpty())) {
+                    || ((Files.isSymbolicLink(place) || !disk.list(place).isEmpty())
+                            && read(place, false).isEmpty())) {
                 throw new ReckonException(
                         ReckonException.Kind.USAGE,
                         place + " exists, and is not a published run. Move it away, or use another key.");

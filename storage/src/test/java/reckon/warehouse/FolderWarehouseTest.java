@@ -20,8 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Publication;
+import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.RunFate;
+import reckon.plan.WarehouseMark;
 
 class FolderWarehouseTest extends WarehouseContract {
     @TempDir
@@ -152,6 +154,25 @@ class FolderWarehouseTest extends WarehouseContract {
         warehouse().publish(run);
         warehouse().checkPlaceOf("night");
         assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void linkToNothingIsNamedBeforeAdmission() throws IOException {
+        Files.createSymbolicLink(Files.createDirectories(folder).resolve("night"), root.resolve("unmounted"));
+        assertThatThrownBy(() -> warehouse().checkPlaceOf("night")).hasMessageContaining("is not a published run");
+    }
+
+    /** The stored files must never be changed: every release has to read what this one wrote. */
+    @Test
+    void readsAWarehouseOfFormat2WithItsLogbook() throws IOException {
+        PathUtils.copyDirectory(Path.of("src/test/resources/format-2/warehouse"), folder);
+        Logbook logbook = new Logbook(warehouse());
+        assertThat(logbook.receipts()).extracting(Receipt::key).containsExactly("k1", "k2");
+        assertThat(warehouse().receipts()).extracting(Receipt::key).containsExactly("k1", "k2");
+
+        Logbook.Entry taken = takeOver(logbook, "next");
+        assertThat(taken.mark()).isEqualTo(new WarehouseMark("c77d4611-cfd0-4002-9c87-7474803b7260", 2, 4));
+        assertThat(taken.series()).isEqualTo(Map.of("INV", 6L));
     }
 
     @Test

@@ -9,12 +9,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.Installation;
+import reckon.plan.WarehouseMark;
+import reckon.warehouse.Logbook;
+import reckon.warehouse.Warehouse;
 import tools.jackson.databind.JsonNode;
 
 /** Goes on with a local cluster that release 0.2.0 wrote. make-0.2.0.sh, beside the archive, says what it holds. */
@@ -33,9 +37,11 @@ class UpgradeTest {
     void anOldClusterKeepsItsKeysNightsAndSeries() throws IOException {
         Reckon.call(new ProcessBuilder("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()))
                 .expect(0);
+        Path away = Files.move(folder.resolve("cluster/warehouse"), folder.resolve("away"));
         try (FileChannel turn = FileChannel.open(TURN, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = turn.lock();
                 RunningCluster cluster = new RunningCluster(folder)) {
+            onlyItsOwnWarehouseGetsTheIdentity(cluster, away);
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9000,\"INV\":9,\"ORD\":5}");
             keysAndNightsStayUsed(cluster);
             aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
@@ -48,6 +54,22 @@ class UpgradeTest {
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9001,\"INV\":15,\"ORD\":7}");
             assertThat(night(cluster, "again-3", 3).expect(2).err()).contains("night-3");
         }
+    }
+
+    private static void onlyItsOwnWarehouseGetsTheIdentity(RunningCluster cluster, Path away) throws IOException {
+        assertThat(cluster.status().path("warehouse").path("problem").asString())
+                .contains("lacks every published run");
+        Files.move(away, cluster.warehouse());
+        JsonNode known = Stream.generate(() -> cluster.status().path("warehouse"))
+                .limit(100)
+                .filter(warehouse -> warehouse.has("id") && !warehouse.has("problem"))
+                .findFirst()
+                .orElseThrow();
+        Logbook.Entry first = new Logbook(Warehouse.open(cluster.warehouse().toString()))
+                .last()
+                .orElseThrow();
+        assertThat(first.mark()).isEqualTo(new WarehouseMark(known.path("id").asString(), 1, 1));
+        assertThat(first.series()).containsEntry("CRN", 9000L);
     }
 
     private void keysAndNightsStayUsed(RunningCluster cluster) throws IOException {
