@@ -76,7 +76,7 @@ class EqualValuesTest {
 
     /** The first window is Java's, and the second DuckDB's. */
     @ParameterizedTest
-    @ValueSource(strings = {"[@]", "{'n': 1, 'at': array_value(@)}", "MAP {1: [NULL, @]}"})
+    @ValueSource(strings = {"[NULL, @]", "{'n': 1, 'at': array_value(@)}", "MAP {1: ['0.0', '-0.0'][odd + 1]::DOUBLE}"})
     void bothKindsOfOperatorBreakATieOfNestedValuesAlike(String nesting) {
         for (String pair : PAIRS) {
             String value = nesting.replace("@", pair);
