@@ -47,7 +47,7 @@ final class WarmUpRows {
                 "COPY (" + query + ") TO "
                         + Sql.literal(Path.of(settings.input(), file).toString()) + " (ROW_GROUP_SIZE 60000)",
                 List.of());
-        try (LocalSite site = new LocalSite();
+        try (LocalSite site = LocalSite.ofMadeUpFiles();
                 Catalog catalog = Catalog.shared(site, settings.input(), settings.warehouse())) {
             return catalog.pin(new SourceSpec(SourceSpec.Format.PARQUET, List.of(file), new TreeMap<>(), false));
         }

@@ -228,6 +228,15 @@ class KernelTest {
         assertThat(folder).isEmptyDirectory();
     }
 
+    @Test
+    void theWarmUpRunsInAWorkersOwnFolder() throws IOException {
+        Path lock = Files.createFile(folder.resolve("worker.lock"));
+        try (Kernel kernel = new Kernel(folder, 1, MemorySplit.of(300 << 20, 1))) {
+            kernel.warmUp(0);
+        }
+        assertThat(folder.toFile().listFiles()).containsExactly(lock.toFile());
+    }
+
     private static Rel below(long limit, Rel rows) {
         return new Rel.Filter(
                 rows,

@@ -66,7 +66,7 @@ public final class Rehearsal {
 
     static void plan(Path folder) throws IOException {
         PipelineRequest request = prepare(folder, ROWS_PER_FILE);
-        try (LocalSite site = new LocalSite()) {
+        try (LocalSite site = LocalSite.ofMadeUpFiles()) {
             admit(request, site, CLUSTER, () -> Catalog.shared(site, request.input(), request.input()));
         }
     }
@@ -74,7 +74,7 @@ public final class Rehearsal {
     /** Has the loops over machines, files and tasks compiled. It takes seconds, which only a large cluster gets back. */
     static void planLarge(Path folder) throws IOException {
         PipelineRequest request = prepare(folder, ROWS_PER_FILE);
-        try (LocalSite site = new LocalSite()) {
+        try (LocalSite site = LocalSite.ofMadeUpFiles()) {
             SourceSpec spec =
                     new SourceSpec(SourceSpec.Format.PARQUET, List.of("rows-0.parquet"), new TreeMap<>(), false);
             InputSite.Survey real = site.survey(new InputSite.SurveyRequest(request.input(), spec));

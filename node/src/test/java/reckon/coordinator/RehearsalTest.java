@@ -2,6 +2,8 @@ package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -11,5 +13,13 @@ class RehearsalTest {
     @Test
     void plansForAMadeUpCluster(@TempDir Path folder) {
         assertThatCode(() -> Rehearsal.planLarge(folder)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void plansInACoordinatorsOwnFolder(@TempDir Path folder) throws IOException {
+        Files.createFile(Files.createDirectory(folder.resolve("ledger")).resolve("member.json"));
+        Path scratch = Files.createDirectory(folder.resolve("scratch"));
+
+        assertThatCode(() -> Rehearsal.planLarge(scratch)).doesNotThrowAnyException();
     }
 }

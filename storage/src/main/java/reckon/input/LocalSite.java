@@ -5,13 +5,16 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
 public final class LocalSite implements InputSite, AutoCloseable {
     private static final int MAX_DATABASES = 4;
 
-    private final InputRoots roots;
+    /** Refuses an input, or some of its files, that may not be read. */
+    private final BiConsumer<String, List<String>> guard;
+
     private final BiFunction<String, Boolean, Store> stores;
 
     /** For options and schemas. It is apart from those of the samples, which may use up their memory. */
@@ -24,15 +27,20 @@ public final class LocalSite implements InputSite, AutoCloseable {
     }
 
     public LocalSite(InputRoots roots) {
-        this(roots, Store::at);
+        this(roots::check, Store::at);
+    }
+
+    /** For files that the node has made up itself to warm up on. They lie in its own folder, which no run may read. */
+    public static LocalSite ofMadeUpFiles() {
+        return new LocalSite((_, _) -> {}, Store::at);
     }
 
     LocalSite(BiFunction<String, Boolean, Store> stores) {
-        this(InputRoots.anywhere(), stores);
+        this(InputRoots.anywhere()::check, stores);
     }
 
-    private LocalSite(InputRoots roots, BiFunction<String, Boolean, Store> stores) {
-        this.roots = roots;
+    private LocalSite(BiConsumer<String, List<String>> guard, BiFunction<String, Boolean, Store> stores) {
+        this.guard = guard;
         this.stores = stores;
     }
 
@@ -76,7 +84,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
     /** Before the first byte is read, since even an error can quote a file. The warehouse needs no root. */
     private void check(String root, boolean published, List<Store.Entry> entries) {
         if (!published) {
-            roots.check(root, entries.stream().map(Store.Entry::path).toList());
+            guard.accept(root, entries.stream().map(Store.Entry::path).toList());
         }
     }
 
