@@ -23,7 +23,7 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
     public static final int COLUMN_HASHES = 64;
 
     /** A column with fewer values, such as a status, is the same every night. */
-    private static final int LEAST_COLUMN_HASHES = 16;
+    private static final int LEAST_VALUES = 16;
 
     public RowSample union(RowSample other) {
         return new RowSample(
@@ -46,7 +46,7 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
     boolean sharesWhatIsRead(RowSample other) {
         List<Overlap> evidence = new ArrayList<>(overlaps(scanned, other.scanned, 1));
         if (evidence.isEmpty() || !evidence.stream().allMatch(Overlap::isAmple)) {
-            evidence.addAll(overlaps(columns, other.columns, LEAST_COLUMN_HASHES));
+            evidence.addAll(overlaps(columns, other.columns, LEAST_VALUES));
         }
         return evidence.stream().noneMatch(Overlap::isLittle)
                 && evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost();
@@ -64,11 +64,11 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
         return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns);
     }
 
-    private static List<Overlap> overlaps(Map<String, Sketch> own, Map<String, Sketch> others, int leastHashes) {
+    private static List<Overlap> overlaps(Map<String, Sketch> own, Map<String, Sketch> others, int leastValues) {
         List<Overlap> overlaps = new ArrayList<>();
         own.forEach((name, sketch) -> {
             Sketch other = others.get(name);
-            if (other != null && Math.min(sketch.hashes().size(), other.hashes().size()) >= leastHashes) {
+            if (other != null && Math.min(sketch.estimate(), other.estimate()) >= leastValues) {
                 overlaps.add(sketch.overlap(other));
             }
         });

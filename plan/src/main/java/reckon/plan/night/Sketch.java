@@ -24,6 +24,11 @@ public record Sketch(long limit, List<Long> hashes) {
                 : new Sketch(both.get(size - 1), List.copyOf(both.subList(0, size)));
     }
 
+    /** About how many members the set has. */
+    double estimate() {
+        return hashes.size() * (Long.MAX_VALUE / (double) limit);
+    }
+
     Overlap overlap(Sketch other) {
         long common = Math.min(limit, other.limit);
         Set<Long> own = Set.copyOf(upTo(common));
