@@ -8,6 +8,7 @@ import java.util.Arrays;
 final class Field {
     private final Syntax syntax;
     private final int quote;
+    private final boolean trims;
 
     byte[] text = {};
     int start;
@@ -17,14 +18,15 @@ final class Field {
     Field(Syntax syntax) {
         this.syntax = syntax;
         quote = syntax.quote();
+        trims = syntax.trims();
     }
 
-    Field at(byte[] buffer, int from, int to) {
-        text = buffer;
+    /** Moves to a field of {@link #text}. */
+    Field at(int from, int to) {
         start = from;
         end = to;
         quoted = false;
-        if (from < to && (buffer[from] == quote || buffer[from] == ' ' || syntax.trims())) {
+        if (from < to && (text[from] == quote || text[from] == ' ' || trims)) {
             unwrap();
         }
         return this;
@@ -33,7 +35,7 @@ final class Field {
     private void unwrap() {
         int first = Splitter.afterSpaces(text, start, end);
         quoted = first < end && text[first] == quote;
-        if (quoted || syntax.trims()) {
+        if (quoted || trims) {
             while (end > first && text[end - 1] == ' ') {
                 end--;
             }
@@ -71,6 +73,9 @@ final class Field {
 
     @Override
     public String toString() {
+        if (!quoted) {
+            return new String(text, start, end - start, UTF_8);
+        }
         byte[] content = new byte[end - start];
         return new String(content, 0, copy(content, 0), UTF_8);
     }

@@ -136,9 +136,9 @@ final class FirstLines {
             return Optional.empty();
         }
         Field field = new Field(syntax);
+        field.text = text.bytes;
         List<String> fields = IntStream.range(0, splitter.fields())
-                .mapToObj(i ->
-                        field.at(text.bytes, splitter.start(i), splitter.end(i)).toString())
+                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
                 .toList();
         return Optional.of(new Line(start, next, syntax, fields, null));
     }

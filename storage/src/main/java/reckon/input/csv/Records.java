@@ -25,6 +25,7 @@ final class Records {
     private final int columns;
     private final byte[] header;
     private final byte[][] nullTexts;
+    private final int longestNull;
     private int rows;
 
     /** @param bad is told of each line that is neither a record nor blank, and may throw */
@@ -39,6 +40,8 @@ final class Records {
         nullTexts = dialect.rules().nulls().stream()
                 .map(word -> word.getBytes(UTF_8))
                 .toArray(byte[][]::new);
+        longestNull =
+                Arrays.stream(nullTexts).mapToInt(word -> word.length).max().orElse(0);
     }
 
     /** Moves on, and returns whether there was more text. A window may have no rows. */
@@ -63,6 +66,7 @@ final class Records {
 
     private void split(int maxFields) {
         byte[] bytes = text.bytes;
+        field.text = bytes;
         for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
             int mark = rows * (columns + 1);
@@ -99,7 +103,7 @@ final class Records {
             return false;
         }
         for (int i = mark; i < mark + splitter.fields(); i++) {
-            if (!field.at(bytes, splitter.start(i), splitter.end(i)).isBlank()) {
+            if (!field.at(splitter.start(i), splitter.end(i)).isBlank()) {
                 return false;
             }
         }
@@ -129,18 +133,20 @@ final class Records {
     @Nullable
     Field field(int row, int column, boolean neverNull) {
         int mark = row * (columns + 1) + column;
-        field.at(text.bytes, splitter.start(mark), splitter.end(mark));
+        field.at(splitter.start(mark), splitter.end(mark));
         if (field.isMissing()) {
             return null;
         }
+        return field.end - field.start <= longestNull && !neverNull && isNull() ? null : field;
+    }
+
+    private boolean isNull() {
         for (byte[] word : nullTexts) {
-            if (field.is(word)
-                    && !neverNull
-                    && (!field.quoted || dialect.rules().quotedNulls())) {
-                return null;
+            if (field.is(word)) {
+                return !field.quoted || dialect.rules().quotedNulls();
             }
         }
-        return field;
+        return false;
     }
 
     /** At least as many bytes as the field's content has. */

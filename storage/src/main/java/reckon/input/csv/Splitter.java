@@ -24,6 +24,10 @@ final class Splitter {
     private final byte[] delimiter;
     private final int quote;
     private final int comment;
+    private final long quotes;
+    private final long separators;
+    /** Whether there are comments, or the delimiter is not ASCII. Those are looked for byte by byte. */
+    private final boolean hasRareMarks;
     /** For each record the offset of a delimiter that would stand before it, then the offset at which each field ends. */
     private int[] marks = new int[1024];
 
@@ -35,6 +39,9 @@ final class Splitter {
         delimiter = syntax.delimiter().getBytes(UTF_8);
         quote = syntax.quote();
         comment = syntax.comment();
+        quotes = ONES * (quote & 0x7f);
+        separators = ONES * (delimiter[0] & 0x7f);
+        hasRareMarks = comment != Syntax.NONE || delimiter[0] < 0;
     }
 
     /** Where the field starts that follows a mark. */
@@ -119,17 +126,14 @@ final class Splitter {
 
     /** A bit for each of 64 bytes that may be a delimiter, quote, comment or control character. */
     private long candidates(byte[] text, int from, int to) {
-        long separators = ONES * (delimiter[0] & 0xff);
-        long quotes = ONES * (quote & 0xff);
         long bits = 0;
         for (int i = 0; i < Long.SIZE; i += Long.BYTES) {
             long word = (long) LONGS.get(text, from + i);
-            long small = (word - ONES * ('\r' + 1)) | ((word ^ quotes) - ONES);
-            if (comment != Syntax.NONE) {
-                small |= (word ^ (ONES * comment)) - ONES;
-            }
-            long zeros = (small & ~word) | (((word ^ separators) - ONES) & ~(word ^ separators));
-            bits |= (((zeros & (ONES << 7)) * 0x0002040810204081L) >>> 56) << i;
+            long zeros = (word - ONES * ('\r' + 1)) | ((word ^ quotes) - ONES) | ((word ^ separators) - ONES);
+            bits |= (((zeros & ~word & (ONES << 7)) * 0x0002040810204081L) >>> 56) << i;
+        }
+        for (int i = 0; hasRareMarks && i < Long.SIZE; i++) {
+            bits |= text[from + i] == comment || text[from + i] == delimiter[0] ? 1L << i : 0;
         }
         return to - from >= Long.SIZE ? bits : bits & ((1L << (to - from)) - 1);
     }
@@ -153,9 +157,10 @@ final class Splitter {
 
     /** Where the field ends, or {@code to} if it does not. */
     private int afterQuoted(byte[] text, int from, int to) {
+        int escape = syntax.escape();
         int at = from;
         for (; at + 1 < to; at++) {
-            if (isEscape(text, at, syntax)) {
+            if (text[at] == escape && isEscape(text, at, syntax)) {
                 at++;
             } else if (text[at] == quote) {
                 break;
