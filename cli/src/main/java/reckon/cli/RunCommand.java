@@ -103,6 +103,9 @@ final class RunCommand implements Callable<Integer> {
 
     /** A repeated key returns the old result, whatever has been published since. */
     private static String coverage(JsonNode run) {
+        if (run.has("replaced_by")) {
+            return "\nIt has since been replaced by " + run.path("replaced_by").asString() + ".";
+        }
         List<String> keys =
                 run.path("covers").valueStream().map(JsonNode::asString).toList();
         return keys.isEmpty()

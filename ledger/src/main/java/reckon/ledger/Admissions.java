@@ -102,6 +102,13 @@ final class Admissions {
                     Reason.NO_SUCH_RUN,
                     "No run is published under key '%s', so there is nothing to replace.".formatted(key)));
         }
+        RunProfile replaced = line.getFirst().profile();
+        if (replaced.recorded() && Collections.disjoint(replaced.tables(), profile.tables())) {
+            return Optional.of(new Refused(
+                    Reason.INVALID,
+                    "Run '%s' has the tables %s, and this pipeline writes none of them, so it cannot replace that run. Check the key."
+                            .formatted(key, replaced.tables())));
+        }
         return book.published()
                 .replacementOf(key)
                 .map(other -> new Refused(

@@ -72,6 +72,7 @@ class PublishedRunsTest {
     void aKeyIsReplacedOnceWhichTheCommitChecks() {
         ledger.assertRefused(ledger.admission("fix", "b", false, replaces("night", "lines")), "nothing to replace");
         ledger.publish("night", writes("lines"));
+        ledger.assertRefused(ledger.admission("fix", "b", false, replaces("night", "other")), "writes none of them");
         ledger.admit("slow", replaces("night", "lines"));
         ledger.publish("quick", replaces("night", "lines"));
         assertThat(ledger.commit("slow"))
