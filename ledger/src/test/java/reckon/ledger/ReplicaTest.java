@@ -19,8 +19,9 @@ import reckon.plan.TaskReport.OutputFile;
 
 class ReplicaTest {
     private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");
+    private static final Path FORMAT_2 = Path.of("src/test/resources/format-2");
 
-    /** Every kind of command. The entry at position i has index i, which gives the runs their ids. */
+    /** Every kind of command of format 1. The entry at position i has index i, which gives the runs their ids. */
     private static List<Command> history() {
         TreeMap<String, Long> ten = new TreeMap<>(Map.of("INV", 10L));
         TreeMap<String, Receipt.Numbers> drawn = new TreeMap<>(Map.of("OLD", new Receipt.Numbers(1, 2, true)));
@@ -64,9 +65,7 @@ class ReplicaTest {
     /** The stored files must never be changed: every release has to read what this one wrote. */
     @Test
     void readsEntriesAndASnapshotOfFormat1() throws IOException {
-        List<byte[]> entries = Files.readAllLines(FORMAT_1.resolve("entries.hex")).stream()
-                .map(HexFormat.of()::parseHex)
-                .toList();
+        List<byte[]> entries = storedEntries(FORMAT_1);
         Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_1.resolve("snapshot")));
         for (Replica stored : List.of(replay(entries), fromSnapshot)) {
             Replica today = replay(entriesOf(history()));
@@ -89,6 +88,43 @@ class ReplicaTest {
             List.of(stored, today).forEach(one -> one.apply(entries.size(), 1, ByteBuffer.wrap(visible)));
             assertThat(stored.snapshot()).isEqualTo(today.snapshot());
         }
+    }
+
+    /** The entries hold every command that format 2 added or changed. */
+    @Test
+    void readsEntriesAndASnapshotOfFormat2() throws IOException {
+        Replica fromEntries = replay(storedEntries(FORMAT_2));
+        Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_2.resolve("snapshot")));
+        assertThat(fromEntries.snapshot()).isEqualTo(fromSnapshot.snapshot());
+
+        LedgerView view = fromSnapshot.view();
+        assertThat(view.runs())
+                .extracting(run -> run.key() + " " + run.state() + " " + run.retention())
+                .containsExactly(
+                        "retired PUBLISHED RETIRED",
+                        "night PUBLISHED RETIRING",
+                        "fix PUBLISHED KEPT",
+                        "void VOID VOID",
+                        "refused FAILED KEPT",
+                        "remade COMMITTED KEPT",
+                        "waiting QUEUED KEPT");
+        Run fix = view.run("fix").orElseThrow();
+        assertThat(view.published().replacementOf("night")).contains("fix");
+        assertThat(fix.profile().night().sources().getFirst().name()).isEqualTo("3.csv");
+        assertThat(view.execution(view.run("waiting").orElseThrow().id())
+                        .orElseThrow()
+                        .seen())
+                .containsExactly(fix.id());
+        assertThat(view.unpublished().getFirst().files().getFirst().tailChecksum())
+                .isEqualTo(7);
+        assertThat(view.refusals()).containsExactly(new Refusal("refused", 1, "no input"));
+        assertThat(view.series()).isEqualTo(Map.of("INV", 6L, "OLD", 5L));
+    }
+
+    private static List<byte[]> storedEntries(Path format) throws IOException {
+        return Files.readAllLines(format.resolve("entries.hex")).stream()
+                .map(HexFormat.of()::parseHex)
+                .toList();
     }
 
     @Test
