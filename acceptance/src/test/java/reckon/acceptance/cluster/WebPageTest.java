@@ -95,7 +95,13 @@ class WebPageTest {
                             "Consensus rounds: (1) publish")
                     .doesNotContain("<b>", "cannot speak");
             cluster.run(KEY, "CREATE TABLE other AS SELECT 1").expect(2);
-            assertThat(render(address, token, "runs")).contains("Refused submissions", "already has a run");
+            String input = folder.toString();
+            String endless = "CREATE TABLE w AS SELECT max(hash(range)) FROM range(1000000000000000)";
+            client.post("/v1/runs", Map.of("key", "writer", "input", input, "sql", endless));
+            String reader = "CREATE TABLE w AS FROM read_parquet('published/*/w/*.parquet', columns = {h: 'UBIGINT'})";
+            client.post("/v1/runs", Map.of("key", "reader", "input", input, "sql", reader));
+            assertThat(render(address, token, "runs"))
+                    .contains("Refused submissions", "already has a run", "run 'writer', whose tables it reads");
             assertThat(render(address, token, "workers")).containsPattern(victim + "</td><td><span class=\"lost\">");
         }
     }
