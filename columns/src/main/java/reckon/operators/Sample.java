@@ -1,6 +1,7 @@
 package reckon.operators;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
@@ -18,7 +19,18 @@ public final class Sample {
 
     public Sample(Rel.Sample rel) {
         wholeRows = new Canonical(rel.columns(), rel.columns());
-        threshold = (long) (rel.fraction() * 0x1p53);
+        threshold = thresholdOf(rel);
+    }
+
+    /** For a sample of keys, which needs no memory: the rows taken, of which there may be none. */
+    public static UnaryOperator<Batch> ofKeys(Rel.Sample rel) {
+        Canonical keys = new Canonical(rel.keys(), rel.columns());
+        long threshold = thresholdOf(rel);
+        return batch -> take(batch, Hashes.ofRows(keys.of(batch)), new int[batch.rows()], threshold);
+    }
+
+    private static long thresholdOf(Rel.Sample rel) {
+        return (long) (rel.fraction() * 0x1p53);
     }
 
     /** The most memory that it needs if it gets so many more rows. */
@@ -48,7 +60,10 @@ public final class Sample {
     /** The rows taken, of which there may be none. */
     public Batch apply(Batch batch) {
         long[] hashes = Hashes.ofRows(wholeRows.of(batch));
-        int[] earlierCopies = copies.add(hashes);
+        return take(batch, hashes, copies.add(hashes), threshold);
+    }
+
+    private static Batch take(Batch batch, long[] hashes, int[] earlierCopies, long threshold) {
         int[] taken = new int[batch.rows()];
         int count = 0;
         for (int row = 0; row < hashes.length; row++) {

@@ -152,7 +152,7 @@ final class ColumnsBenchmark {
                         .mapToInt(batch -> ranges.apply(batch).rows())
                         .sum());
         time("sample", () -> {
-            Sample sample = new Sample(new Rel.Sample(rel.input(), 0.001));
+            Sample sample = new Sample(new Rel.Sample(rel.input(), List.of(), 0.001));
             return input.stream().mapToInt(batch -> sample.apply(batch).rows()).sum();
         });
     }

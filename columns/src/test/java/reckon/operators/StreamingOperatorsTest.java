@@ -96,14 +96,14 @@ class StreamingOperatorsTest {
         Table table = new Table(new Random(1), List.of(Domain.spread(1000)), 50_000);
         table.rows().forEach(row -> row.set(0, 0L));
         table.rows().subList(0, 20_000).forEach(row -> row.set(1, 12_345L));
-        Rel.Sample rel = new Rel.Sample(table.rel(), 0.05);
+        Rel.Sample rel = new Rel.Sample(table.rel(), List.of(), 0.05);
         List<List<Object>> taken = run(new Sample(rel)::apply, table.batches());
         Collections.shuffle(table.rows(), table.random);
 
         assertThat(Rows.counted(run(new Sample(rel)::apply, table.batches()))).isEqualTo(Rows.counted(taken));
         assertThat(taken.size()).isBetween(2300, 2700);
         assertThat(Rows.counted(taken).get(List.of(0L, 12_345L))).isBetween(900L, 1100L);
-        assertThat(run(new Sample(new Rel.Sample(table.rel(), 1))::apply, table.batches()))
+        assertThat(run(new Sample(new Rel.Sample(table.rel(), List.of(), 1))::apply, table.batches()))
                 .isEqualTo(table.rows());
     }
 

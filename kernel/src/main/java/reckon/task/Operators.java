@@ -2,7 +2,9 @@ package reckon.task;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Pages;
@@ -10,6 +12,7 @@ import reckon.columns.RowFilter;
 import reckon.operators.AssignRange;
 import reckon.operators.Dedup;
 import reckon.operators.Numbering;
+import reckon.operators.Sample;
 import reckon.operators.SieveBits;
 import reckon.operators.Window;
 import reckon.plan.Assignment;
@@ -64,9 +67,14 @@ final class Operators {
                 new Blocking(task, sql, r, r.keys(), () -> new Window(r), List.of(), wanted).run(open(r.input()));
             case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
             case Rel.AssignRange r ->
+                Streams.pick(Streams.map(open(r.input()), new AssignRange(r, cutsOf(r))::apply), r.columns(), wanted);
+            case Rel.Sample r ->
                 Streams.pick(
-                        Streams.map(open(r.input()), new AssignRange(r, open(r.cuts()))::apply), r.columns(), wanted);
-            case Rel.Sample r -> Streams.pick(Samples.of(task, r, open(r.input())), r.columns(), wanted);
+                        r.keys().isEmpty()
+                                ? Samples.of(task, r, open(r.input()))
+                                : Streams.map(open(r.input()), Sample.ofKeys(r)),
+                        r.columns(),
+                        wanted);
             case Rel.SieveBits r -> Streams.pick(summarise(r), r.columns(), wanted);
             case Rel.Opaque r -> sql.opaque(r, wanted);
             case Rel.Aggregate r -> new Aggregates(task, this, sql).open(r, wanted);
@@ -76,6 +84,17 @@ final class Operators {
 
     BatchStream dedup(Rel.Dedup rel, List<RowFilter> filters, List<Column> wanted) {
         return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted).run(open(rel.input()));
+    }
+
+    /** Deriving them can take as long as a small task, so a worker does it once. */
+    private BatchStream cutsOf(Rel.AssignRange rel) {
+        Sharing sharing = task.sharing();
+        List<Column> columns = rel.cuts().columns();
+        return Batches.stream(List.of(sharing.findOrBuild(
+                        sharing.key(Batch.class, rel.cuts(), List.of(), columns),
+                        () -> Optional.of(Batches.collect(open(rel.cuts()), Streams.types(columns))),
+                        Batches::sizeInBytes)
+                .orElseThrow()));
     }
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {

@@ -6,7 +6,6 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import reckon.plan.Column;
 import reckon.plan.Edge;
-import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Stage;
 
@@ -49,19 +48,14 @@ record Sharing(Attempt attempt, Steps steps, BroadcastCache cache) {
                 Stage.Step step = steps.named(r.step());
                 yield steps.isInlined(step) && isSameInEveryTask(step.body());
             }
-            case Rel.Filter r -> isSameInEveryTask(r.predicate());
-            case Rel.Project r -> r.assignments().stream().allMatch(each -> isSameInEveryTask(each.value()));
-            case Rel.Join r -> isSameInEveryTask(r.condition());
-            case Rel.Aggregate _, Rel.Dedup _, Rel.Window _, Rel.Union _, Rel.Limit _ -> true;
+            case Rel.Filter r -> r.predicate().isSameInEveryTask();
+            case Rel.Project r ->
+                r.assignments().stream().allMatch(each -> each.value().isSameInEveryTask());
+            case Rel.Join r -> r.condition().isSameInEveryTask();
+            case Rel.Aggregate _, Rel.Dedup _, Rel.Window _, Rel.Union _, Rel.Limit _, Rel.AssignRange _ -> true;
             case Rel.Scan _, Rel.Values _, Rel.Unnest _, Rel.Numbering _, Rel.Opaque _ -> false;
-            case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
+            case Rel.Sample _, Rel.Sieve _, Rel.SieveBits _ -> false;
         };
         return itself && rel.inputs().stream().allMatch(this::isSameInEveryTask);
-    }
-
-    private static boolean isSameInEveryTask(Expr expr) {
-        return !(expr instanceof Expr.TaskIndex)
-                && !expr.makesChoice()
-                && expr.operands().stream().allMatch(Sharing::isSameInEveryTask);
     }
 }

@@ -103,6 +103,7 @@ final class Task implements AutoCloseable {
                         .flatMap(numbering -> numbering.drawn().stream())
                         .toList(),
                 scanners.entrySet().stream()
+                        .filter(_ -> !attempt.stage().onlySamples())
                         .filter(scan -> !attempt.plan()
                                 .sources()
                                 .get(scan.getValue())

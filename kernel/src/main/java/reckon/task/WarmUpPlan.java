@@ -95,7 +95,7 @@ final class WarmUpPlan {
         Column price = factory.copy(field("price"));
         Column total = factory.create("total " + kind, Type.decimal(38, 2));
         Column count = factory.create("count " + kind, BIGINT);
-        Rel some = new Rel.Sample(new Rel.Scan(0, Lists.join(rightKeys, List.of(price))), 0.9);
+        Rel some = new Rel.Sample(new Rel.Scan(0, Lists.join(rightKeys, List.of(price))), List.of(), 0.9);
         Rel totals = new Rel.Aggregate(
                 some,
                 rightKeys,
@@ -124,7 +124,7 @@ final class WarmUpPlan {
     private Rel inRanges(Rel unsent, List<SortKey> order) {
         Rel rows = send(unsent, new Edge.Routing.Forward(), TASKS);
         List<Column> sorted = SortKey.columnsOf(order);
-        Rel sample = new Rel.Sample(Rel.Project.keep(rows, sorted), 0.02);
+        Rel sample = new Rel.Sample(Rel.Project.keep(rows, sorted), List.of(), 0.02);
         Rel few = new Rel.Limit(sample, List.of(), sorted, MOST_PARTITIONS / TASKS - 1, 0);
         Column range = factory.create("range", INTEGER);
         Rel ranged = new Rel.AssignRange(rows, order, send(few, new Edge.Routing.Broadcast(), 1), range);

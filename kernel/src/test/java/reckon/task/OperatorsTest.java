@@ -58,7 +58,7 @@ class OperatorsTest {
     @Test
     void aSampleTakesTheSameRowsWhateverTheMemory() {
         Rel rows = plans.generate(400_000, "CASE WHEN i % 3 = 0 THEN 7 ELSE i % 150001 END", BIGINT);
-        StagePlan plan = plans.stage(1, plans.write("sample", new Rel.Sample(rows, 0.02)));
+        StagePlan plan = plans.stage(1, plans.write("sample", new Rel.Sample(rows, List.of(), 0.02)));
         List<List<String>> samples = new ArrayList<>();
         for (MemorySplit memory : List.of(AMPLE, NONE)) {
             Path out = folder.resolve("out-" + samples.size());

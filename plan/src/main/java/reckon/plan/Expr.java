@@ -157,6 +157,13 @@ public sealed interface Expr {
                 || operands().stream().anyMatch(Expr::makesChoice);
     }
 
+    /** Whether every task would get the same value from the same row. */
+    default boolean isSameInEveryTask() {
+        return !(this instanceof TaskIndex)
+                && !makesChoice()
+                && operands().stream().allMatch(Expr::isSameInEveryTask);
+    }
+
     private static List<Expr> mapAll(List<Expr> operands, UnaryOperator<Expr> map) {
         return operands.stream().map(map).toList();
     }

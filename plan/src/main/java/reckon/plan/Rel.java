@@ -127,8 +127,10 @@ public sealed interface Rel {
     /**
      * Each row with the chance {@code fraction}, decided by a hash of the whole row, so that every attempt takes the
      * same rows. Only in stages.
+     *
+     * @param keys if there are any, the hash is of these alone, so that every task takes all rows of the same keys
      */
-    record Sample(Rel input, double fraction) implements Rel {}
+    record Sample(Rel input, List<Column> keys, double fraction) implements Rel {}
 
     enum JoinKind {
         INNER,
@@ -207,7 +209,7 @@ public sealed interface Rel {
             case SieveBits r -> new SieveBits(map.apply(r.input()), r.keys(), r.bits());
             case Sieve r -> new Sieve(map.apply(r.input()), r.keys(), map.apply(r.bits()));
             case AssignRange r -> new AssignRange(map.apply(r.input()), r.order(), map.apply(r.cuts()), r.range());
-            case Sample r -> new Sample(map.apply(r.input()), r.fraction());
+            case Sample r -> new Sample(map.apply(r.input()), r.keys(), r.fraction());
         };
     }
 

@@ -37,6 +37,11 @@ public record Stage(int id, String name, int tasks, List<List<Split>> splits, Li
                 .findFirst();
     }
 
+    /** Whether it sends nothing but a sample. No result rests on what it reads, which may be only some pieces of a source. */
+    public boolean onlySamples() {
+        return steps.stream().allMatch(step -> step.sinks().isEmpty() || step.body() instanceof Rel.Sample);
+    }
+
     /** The edges that its tasks read, in ascending order. */
     public List<Integer> receives() {
         return steps.stream()

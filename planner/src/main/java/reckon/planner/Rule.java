@@ -35,6 +35,10 @@ public enum Rule {
     SEAL_KEYED_STEPS,
     /** Partitions once, by the coarsest key that also serves later steps. */
     REUSE_PARTITIONING,
+    /** Moves shared rows into the ranges of a later window before the other steps on its keys, and not after them. */
+    MOVE_ROWS_ONCE,
+    /** Every reader derives cuts, offsets and totals from what their producers send, with no stage between. */
+    DERIVE_SMALL_VALUES,
     /** Aggregates, dedups and limits in part before rows are sent. */
     COMBINE_EARLY,
     /** Sends a small side to every worker, so that the large side stays where it is. */

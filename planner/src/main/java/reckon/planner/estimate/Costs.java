@@ -30,6 +30,9 @@ public final class Costs {
     /** What a stage that could be avoided is charged: it is one more wait for the slowest of many workers. */
     public static final double EXTRA_STAGE_SECONDS = 0.1;
 
+    /** Setting up one operator of a task. */
+    public static final double OPERATOR_SECONDS = 0.0003;
+
     public static final double ROUND_SECONDS = 0.005;
     public static final double FILE_OPEN_SECONDS = 0.0003;
     public static final double FILE_WRITE_SECONDS = 0.005;
@@ -43,7 +46,15 @@ public final class Costs {
     private static final double PARQUET_BYTES_PER_SECOND = 500e6;
     private static final double CSV_BYTES_PER_SECOND = 150e6;
 
+    /** What each worker adds to the time from a stage's last task to its readers' first. */
+    private static final double WAIT_SECONDS_A_WORKER = 0.0006;
+
     private Costs() {}
+
+    /** What one more wait for all producers adds to a chain. */
+    public static double waitSeconds(PlanOptions.Cluster cluster) {
+        return STAGE_SECONDS + WAIT_SECONDS_A_WORKER * cluster.workers();
+    }
 
     /** Reading some columns of all of a source's rows, without opening its files. */
     public static double scanSeconds(Source source, List<Column> columns) {

@@ -1,14 +1,19 @@
 package reckon.planner.stage;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.planner.ExprText;
 import reckon.planner.Rule;
 
 /** Places aggregates: in part before the exchange where that pays, and distinct ones on all workers. */
@@ -34,15 +39,24 @@ final class Aggregates {
         if (context.grouping().isGrouped(input, keys)) {
             return Placed.after(input, input, whole(input, keys, aggregate.calls(), groups), few);
         }
+        if (context.options().enabled(Rule.REUSE_PARTITIONING) && RangeAggregate.suits(input, aggregate)) {
+            Optional<List<SplitCall>> split = split(aggregate.calls());
+            if (split.isPresent()) {
+                return inRanges(aggregate, split.get(), input, groups);
+            }
+        }
         int partitions = context.exchanges().partitions(input);
         boolean hot = keys.isEmpty() || context.grouping().isHot(aggregate.input(), keys, partitions);
         if (context.allows(Rule.COMBINE_EARLY) && (hot || groups * LEAST_ROWS_PER_GROUP <= input.count())) {
             Optional<List<SplitCall>> split = split(aggregate.calls());
             if (split.isPresent() && !aggregate.columns().isEmpty()) {
                 Rows partial = partial(input, keys, split.get(), groups);
-                Rows grouped = context.grouping().regroup(partial, keys, aggregate);
-                return Placed.after(input, grouped, merge(grouped, keys, aggregate.calls(), split.get(), groups), few)
-                        .preceded("in part where the rows are");
+                Rows grouped = keys.isEmpty() && partial.tasks() > 1
+                        ? context.exchanges().collect(partial)
+                        : context.grouping().regroup(partial, keys, aggregate);
+                Rows results = merge(grouped, keys, aggregate.calls(), split.get(), groups);
+                offerSample(aggregate, split.get(), input, results);
+                return Placed.after(input, grouped, results, few).preceded("in part where the rows are");
             }
             if (hot
                     && partitions > 1
@@ -57,13 +71,48 @@ final class Aggregates {
         return Placed.after(input, grouped, whole(grouped, keys, aggregate.calls(), groups), reason);
     }
 
-    /** For the planner's own aggregates, whose calls all split and whose groups are few. The result is in one task. */
-    Rows summarise(Rows input, List<Column> keys, List<AggregateCall> calls, double groups) {
+    private Placed inRanges(Rel.Aggregate aggregate, List<SplitCall> split, Rows input, double groups) {
+        List<Column> keys = aggregate.keys();
+        Rows results = RangeAggregate.place(
+                context,
+                whole(input, keys, partialCalls(split), groups),
+                partials -> finish(
+                        partials,
+                        keys,
+                        aggregate.calls(),
+                        split,
+                        partial -> partial.call().result().ref()),
+                partials -> merge(partials, keys, aggregate.calls(), split, input.tasks()));
+        RangeAggregate.beforeExchange(graph, input).ifPresent(sent -> offerSample(aggregate, split, sent, results));
+        return new Placed(results, "already in ranges of " + ExprText.names(keys) + "; only keys at a cut are merged");
+    }
+
+    /** @param sent the aggregate's rows, before they have moved */
+    private void offerSample(Rel.Aggregate aggregate, List<SplitCall> split, Rows sent, Rows results) {
+        List<Column> keys = aggregate.keys();
+        if (results.tasks() > 1) {
+            context.groupSamples().offer(results, keys, fraction -> {
+                double groups = fraction * results.count();
+                Rows some = graph.map(sent, fraction * sent.count(), rows -> new Rel.Sample(rows, keys, fraction));
+                Rows partials = context.exchanges().collect(partial(some, keys, split, groups));
+                return merge(partials, keys, aggregate.calls(), split, groups);
+            });
+        }
+    }
+
+    /**
+     * For the planner's own aggregates, whose calls all split and whose groups are few. The result is in one task.
+     *
+     * @param partials how many groups all tasks have together
+     */
+    Rows summarise(Rows input, List<Column> keys, List<AggregateCall> calls, double groups, double partials) {
         List<SplitCall> split = split(calls).orElseThrow();
-        Rows partial = partial(input, keys, split, groups);
-        Rows grouped =
-                context.exchanges().hash(partial, keys, context.exchanges().partitions(partial));
-        return context.exchanges().gather(merge(grouped, keys, calls, split, groups));
+        Rows partial = whole(input, keys, partialCalls(split), partials);
+        int partitions = context.exchanges().partitions(partial);
+        Rows grouped = partitions == 1 && partial.tasks() > 1
+                ? context.exchanges().collect(partial)
+                : context.exchanges().hash(partial, keys, partitions);
+        return context.exchanges().collect(merge(grouped, keys, calls, split, groups));
     }
 
     private Rows whole(Rows input, List<Column> keys, List<AggregateCall> calls, double groups) {
@@ -78,28 +127,46 @@ final class Aggregates {
     }
 
     private Rows partial(Rows input, List<Column> keys, List<SplitCall> split, double groups) {
-        List<AggregateCall> calls = split.stream()
+        return whole(input, keys, partialCalls(split), Context.rowsAfterCombining(input, groups));
+    }
+
+    private static List<AggregateCall> partialCalls(List<SplitCall> split) {
+        return split.stream()
                 .flatMap(call -> call.partials().stream())
                 .map(SplitCall.Partial::call)
                 .toList();
-        return whole(input, keys, calls, Context.rowsAfterCombining(input, groups));
     }
 
     private Rows merge(
             Rows grouped, List<Column> keys, List<AggregateCall> calls, List<SplitCall> split, double groups) {
-        List<AggregateCall> merges = new ArrayList<>();
+        Map<SplitCall.Partial, AggregateCall> merges = new LinkedHashMap<>();
+        split.stream()
+                .flatMap(call -> call.partials().stream())
+                .forEach(partial ->
+                        merges.put(partial, partial.merging(partial.call().result(), graph)));
+        return finish(
+                whole(grouped, keys, List.copyOf(merges.values()), groups),
+                keys,
+                calls,
+                split,
+                partial -> Build.cast(
+                        Objects.requireNonNull(merges.get(partial)).result().ref(),
+                        partial.call().result().type()));
+    }
+
+    /** @param merged a partial result over all rows of its group */
+    private Rows finish(
+            Rows groups,
+            List<Column> keys,
+            List<AggregateCall> calls,
+            List<SplitCall> split,
+            Function<SplitCall.Partial, Expr> merged) {
         List<Assignment> results = new ArrayList<>(Lists.map(keys, Assignment::keep));
         for (int i = 0; i < calls.size(); i++) {
-            List<Expr> merged = new ArrayList<>();
-            for (SplitCall.Partial partial : split.get(i).partials()) {
-                Column column = partial.call().result();
-                merges.add(partial.merging(column, graph));
-                merged.add(Build.cast(merges.getLast().result().ref(), column.type()));
-            }
-            results.add(
-                    new Assignment(calls.get(i).result(), split.get(i).finish().apply(merged)));
+            SplitCall call = split.get(i);
+            results.add(new Assignment(calls.get(i).result(), call.finish().apply(Lists.map(call.partials(), merged))));
         }
-        return graph.map(whole(grouped, keys, merges, groups), rows -> new Rel.Project(rows, results));
+        return graph.map(groups, rows -> new Rel.Project(rows, results));
     }
 
     /**

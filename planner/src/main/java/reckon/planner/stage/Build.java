@@ -1,10 +1,13 @@
 package reckon.planner.stage;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 
@@ -21,6 +24,14 @@ final class Build {
     static boolean isRename(Assignment assignment) {
         return assignment.value() instanceof Expr.Ref ref
                 && ref.type().equals(assignment.column().type());
+    }
+
+    /** For each column that is passed on as it is, the column that it comes from. */
+    static Map<Column, Column> sources(List<Assignment> assignments) {
+        Map<Column, Column> sources = new HashMap<>();
+        Lists.filter(assignments, Build::isRename)
+                .forEach(each -> sources.put(each.column(), each.value().reads().getFirst()));
+        return sources;
     }
 
     /** Keys under which NULL matches NULL, as it does in a group. */

@@ -16,9 +16,12 @@ final class Cuts {
 
     /** The first row of every tile of a sample but the first, as the columns of the order under new ids. */
     static Rows of(Context context, Rows input, List<SortKey> order, int ranges) {
+        return ofSample(context, context.sample(input, SortKey.columnsOf(order), ranges), order, ranges);
+    }
+
+    static Rows ofSample(Context context, Rows sample, List<SortKey> order, int ranges) {
         Graph graph = context.graph();
         List<Column> columns = SortKey.columnsOf(order);
-        Rows sample = context.sample(input, columns, ranges);
         Column tile = graph.column("tile", Type.BIGINT);
         List<WindowCall> tiles = List.of(WindowCall.of(tile, "ntile", Expr.bigint(ranges)));
         return graph.inOrderTo(
@@ -41,7 +44,7 @@ final class Cuts {
                 Lists.map(cuts.columns().subList(0, keys.size()), Assignment::keep),
                 List.of(constant(graph.column("end", Type.INTEGER), 1)));
         Rows keyCuts = graph.map(cuts, rows -> new Rel.Project(rows, endedKeys));
-        Rel all = context.exchanges().broadcast(keyCuts, input.tasks()).handle();
+        Rel all = context.smallValues().at(keyCuts, input).handle();
         Column before = graph.column("before", Type.INTEGER);
         Column past = graph.column("past", Type.INTEGER);
         return graph.inOrderTo(
@@ -51,6 +54,22 @@ final class Cuts {
                     Rel from = new Rel.AssignRange(ended, order(keys, before), all, first);
                     return new Rel.AssignRange(from, order(keys, past), all, last);
                 }));
+    }
+
+    /** The rows whose key is that of a cut. Every other key lies wholly in one range. */
+    static Rows withCutKeys(Context context, Rows rows, List<Column> keys, Rows cuts, double count) {
+        return byCutKeys(context, Rel.JoinKind.SEMI, rows, keys, cuts, Math.min(count, rows.count()));
+    }
+
+    static Rows withoutCutKeys(Context context, Rows rows, List<Column> keys, Rows cuts) {
+        return byCutKeys(context, Rel.JoinKind.ANTI, rows, keys, cuts, rows.count());
+    }
+
+    private static Rows byCutKeys(
+            Context context, Rel.JoinKind kind, Rows rows, List<Column> keys, Rows cuts, double count) {
+        Rows cutKeys = context.smallValues().at(context.graph().leading(cuts, keys.size()), rows);
+        List<Rel.JoinKey> same = Build.sameGroup(keys, cutKeys.columns());
+        return context.graph().map(rows, count, part -> Build.join(kind, part, cutKeys.handle(), same));
     }
 
     /** Repeats each row for each range from the first to the last. */

@@ -1,8 +1,10 @@
 package reckon.planner.stage;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Edge;
@@ -27,6 +29,7 @@ final class Exchanges {
     private final Sizing sizing;
     private final PlanOptions.Cluster cluster;
     private final Map<Move, Rows> made = new HashMap<>();
+    private final Set<Node> collections = new HashSet<>();
 
     Exchanges(Graph graph, Sizing sizing, PlanOptions.Cluster cluster) {
         this.graph = graph;
@@ -48,6 +51,19 @@ final class Exchanges {
 
     Rows gather(Rows rows) {
         return rows.tasks() == 1 ? rows : hash(rows, List.of(), 1);
+    }
+
+    /** A gather of rows that are few however wrong the estimates are, so that every worker could take them. */
+    Rows collect(Rows rows) {
+        Rows gathered = gather(rows);
+        if (!gathered.equals(rows)) {
+            collections.add(gathered.only());
+        }
+        return gathered;
+    }
+
+    boolean isCollection(Node node) {
+        return collections.contains(node);
     }
 
     Rows direct(Rows rows, Column partition, int partitions) {

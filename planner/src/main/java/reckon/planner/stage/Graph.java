@@ -27,7 +27,10 @@ final class Graph {
     /** The stages of these nodes give a value that is agreed in a round. */
     record Agreed(String name, List<Node> nodes, boolean choice) {}
 
+    private record Leading(Rows rows, int count) {}
+
     private final List<Node> nodes = new ArrayList<>();
+    private final Map<Leading, Rows> leading = new HashMap<>();
     private final IdentityHashMap<Rel, Node> byHandle = new IdentityHashMap<>();
     private final Map<Node, Stage.Sink> sinks = new LinkedHashMap<>();
     private final Map<Node, List<List<Split>>> splits = new HashMap<>();
@@ -114,13 +117,63 @@ final class Graph {
     }
 
     /** An exchange by a column that holds each row's range among some cuts, which start with the keys. */
-    Node exchangeByRange(Rows input, Column range, int ranges, List<Column> keys, Rows cuts) {
-        Layout layout = new Layout(nodes.size(), ranges, Lists.map(keys, List::of), keys.isEmpty() ? null : cuts);
+    Node exchangeByRange(Rows input, Column range, int count, List<Column> keys, Ranges ranges) {
+        Layout layout =
+                new Layout(ranges.cuts().only().id(), count, Lists.map(keys, List::of), keys.isEmpty() ? null : ranges);
         return register(new Node.Work.Exchange(new Edge.Routing.Direct(range)), input.parts(), layout, input.count());
     }
 
+    /**
+     * Runs the operators of a chain of nodes once more, on other rows with the same columns.
+     *
+     * @param share how many these are, for each of the chain's own
+     */
+    Rows repeat(List<Node> chain, Rows input, double share) {
+        Rows rows = input;
+        for (Node node : chain) {
+            if (node.work() instanceof Node.Work.Operator(Rel operator)) {
+                rows = map(rows, share * node.rows(), part -> operator.mapInputs(_ -> part));
+            }
+        }
+        return rows;
+    }
+
+    /** The first columns of some rows, under ids of their own. Asked again it gives the same node, which is sent once. */
+    Rows leading(Rows rows, int count) {
+        List<Column> first = rows.columns().subList(0, count);
+        return leading.computeIfAbsent(
+                new Leading(rows, count), _ -> map(rows, all -> Build.rename(all, first, copies(first))));
+    }
+
+    /** The same rows, with what the caller knows of how they lie. */
+    Rows declare(Rows rows, Layout layout) {
+        Node.Work work = new Node.Work.Operator(Rel.Project.keep(rows.handle(), rows.columns()));
+        return Rows.of(register(work, rows.parts(), layout, rows.count()));
+    }
+
+    /** The union of nodes that have the first one's columns, on its tasks. */
+    Node unite(List<Node> parts, double rows) {
+        List<Column> columns = parts.getFirst().columns();
+        List<Rel> branches = Lists.map(parts, part -> {
+            Rel kept = Rel.Project.keep(part.handle(), columns);
+            return (part.isEverywhere() ? derive(kept, part) : add(kept, part.rows())).handle();
+        });
+        return add(new Rel.Union(branches, columns), rows);
+    }
+
+    /** Adds one operator over nodes that are {@link Node#isEverywhere everywhere}, for the same rows as another node. */
+    Node derive(Rel operator, Node like) {
+        List<Node> inputs = Lists.map(operator.inputs(), input -> Objects.requireNonNull(byHandle.get(input)));
+        Layout layout = Layout.scattered(nodes.size(), 1);
+        return register(new Node(
+                nodes.size(), like.purpose(), new Node.Work.Operator(operator), inputs, layout, like.rows(), true));
+    }
+
     private Node register(Node.Work work, List<Node> inputs, Layout layout, double rows) {
-        Node node = new Node(nodes.size(), purpose, work, List.copyOf(inputs), layout, Math.max(1, rows));
+        return register(new Node(nodes.size(), purpose, work, List.copyOf(inputs), layout, Math.max(1, rows), false));
+    }
+
+    private Node register(Node node) {
         nodes.add(node);
         byHandle.put(node.handle(), node);
         return node;

@@ -70,7 +70,7 @@ final class HotJoin {
         double share = Math.min(0.9, context.estimator().hottestShare(hot.pick(join.left(), join.right()), skewedKeys));
         double rows = context.estimator().rows(join);
 
-        Rows hotKeys = exchanges.broadcast(hotKeys(skewed, skewedKeys), skewed.tasks() + partitions);
+        Rows hotKeys = context.smallValues().at(hotKeys(skewed, skewedKeys), skewed);
         List<Rel.JoinKey> isHot = Build.sameGroup(skewedKeys, hotKeys.columns());
         Rows hotRows = graph.map(
                 skewed, skewed.count() * share, part -> Build.join(Rel.JoinKind.SEMI, part, hotKeys.handle(), isHot));

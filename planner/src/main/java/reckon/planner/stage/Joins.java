@@ -21,6 +21,9 @@ final class Joins {
     /** Comparing two rows takes this part of the time that a row takes in a typical operator. */
     private static final double PAIRS_PER_ROW_OF_WORK = 20;
 
+    /** How many times the other side's rows a side may have, and still be the one that is held in memory. */
+    private static final double MOST_TURNED_BUILD = 4;
+
     private final Context context;
     private final Graph graph;
     private final Exchanges exchanges;
@@ -59,17 +62,13 @@ final class Joins {
                         && context.sizing().fitsEveryTask(graph.bytes(right))
                 ? broadcastSeconds(left, right, rows)
                 : Double.POSITIVE_INFINITY;
-        Optional<List<Rel.JoinKey>> ranged = RangeJoin.keys(left, keys)
-                .filter(_ -> canBroadcast
-                        && !needsWitnesses(join)
-                        && context.options().enabled(Rule.REUSE_PARTITIONING));
-        if (ranged.isPresent() && rangeSeconds(left, right, rows) < broadcastSeconds) {
-            Rel aligned = RangeJoin.align(
-                            context, left.only().layout(), right, Lists.map(ranged.get(), Rel.JoinKey::right))
-                    .handle();
+        Optional<RangeJoin> ranged = inRanges(join, keys, left, right);
+        if (ranged.isPresent() && (ranged.get().isInPlace() || rangeSeconds(ranged.get(), rows) < broadcastSeconds)) {
             return new Placed(
-                    graph.map(left, rows, part -> over(join, part, aligned)),
-                    "its right side follows the ranges of the left");
+                    ranged.get().place(rows),
+                    ranged.get().isInPlace()
+                            ? "one side follows the ranges of the other already; only keys at a cut are sent"
+                            : "one side follows the ranges of the other");
         }
         if (broadcastSeconds <= seconds(partitioning, join, left, right, rows)) {
             return broadcast(join, left, right, rows);
@@ -79,6 +78,23 @@ final class Joins {
                     .place(left, right, partitioning.hotSide());
         }
         return partitioned(join, partitioning, left, right, rows);
+    }
+
+    /** The sides of an inner join change places if only its right lies in ranges, and has no fewer rows to speak of. */
+    private Optional<RangeJoin> inRanges(Rel.Join join, List<Rel.JoinKey> keys, Rows left, Rows right) {
+        if (join.kind() == Rel.JoinKind.FULL
+                || needsWitnesses(join)
+                || !context.options().enabled(Rule.REUSE_PARTITIONING)) {
+            return Optional.empty();
+        }
+        return RangeJoin.of(context, join, keys, left, right).or(() -> {
+            List<Rel.JoinKey> facing =
+                    Lists.map(keys, key -> new Rel.JoinKey(key.right(), key.left(), key.nullsEqual()));
+            Rel.Join turned = new Rel.Join(join.kind(), join.right(), join.left(), facing, join.condition(), null);
+            return join.kind() == Rel.JoinKind.INNER && left.count() <= MOST_TURNED_BUILD * right.count()
+                    ? RangeJoin.of(context, turned, facing, right, left)
+                    : Optional.empty();
+        });
     }
 
     /** @param hotSide the side with a key that is too large for one task, if any */
@@ -137,6 +153,7 @@ final class Joins {
             Rows side, List<Rel.JoinKey> keys, Function<Rel.JoinKey, Column> column, int wanted) {
         if (side.tasks() == 1
                 || side.tasks() * 3 < wanted
+                || side.ranged().isPresent()
                 || !context.grouping().isGrouped(side, Lists.map(keys, column))) {
             return Optional.empty();
         }
@@ -149,8 +166,9 @@ final class Joins {
         return exchanges.broadcastSeconds(right, left.tasks()) + build + probeSeconds(left, rows, left.tasks());
     }
 
-    private double rangeSeconds(Rows left, Rows right, double rows) {
-        return Costs.EXTRA_STAGE_SECONDS + moveSeconds(right, left.tasks()) + probeSeconds(left, rows, left.tasks());
+    private double rangeSeconds(RangeJoin join, double rows) {
+        int tasks = join.left().tasks();
+        return Costs.EXTRA_STAGE_SECONDS + moveSeconds(join.right(), tasks) + probeSeconds(join.left(), rows, tasks);
     }
 
     private double seconds(Partitioning partitioning, Rel.Join join, Rows left, Rows right, double rows) {
@@ -192,7 +210,7 @@ final class Joins {
         if (left.tasks() == 1) {
             return inOneTask(join, left, right, rows, "its left side is small");
         }
-        Rel all = exchanges.broadcast(withoutRepeats(join, right), left.tasks()).handle();
+        Rel all = context.smallValues().at(withoutRepeats(join, right), left).handle();
         return new Placed(
                 graph.map(left, rows, part -> over(join, part, all)), "its right side is sent to every worker");
     }
@@ -245,9 +263,14 @@ final class Joins {
         Rows flagged = graph.map(
                 right, part -> Rel.Project.extend(part, List.of(new Assignment(isNull, new Expr.IsNull(key.ref())))));
         Rows witnesses = new Aggregates(context)
-                .summarise(flagged, List.of(isNull), List.of(AggregateCall.of(made.getFirst(), "min", key.ref())), 2);
-        Rel everywhere = exchanges
-                .broadcast(graph.map(witnesses, all -> Rel.Project.keep(all, made.subList(0, 1))), probe.tasks())
+                .summarise(
+                        flagged,
+                        List.of(isNull),
+                        List.of(AggregateCall.of(made.getFirst(), "min", key.ref())),
+                        2,
+                        2.0 * right.tasks());
+        Rel everywhere = context.smallValues()
+                .at(graph.map(witnesses, all -> Rel.Project.keep(all, made.subList(0, 1))), probe)
                 .handle();
         Node list = graph.add(
                 new Rel.Union(List.of(Rel.Project.keep(build.handle(), List.of(key)), everywhere), made.subList(1, 2)),

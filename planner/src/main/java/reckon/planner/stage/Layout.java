@@ -1,6 +1,7 @@
 package reckon.planner.stage;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -10,29 +11,49 @@ import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.planner.stage.Ranges.CutKeys;
 
 /**
  * How a node's rows lie over its tasks.
  *
- * @param origin the id of the scan or exchange that put them there
+ * @param origin the id of the scan or exchange that put them there, or of the cuts of their ranges
  * @param keys for each key that they are partitioned by, in order, the columns that hold its value
- * @param cuts null if they are hashed; else they are in ranges, and these are the cuts, which start with the keys
+ * @param ranges null if they are hashed
  */
 record Layout(
         int origin,
         int tasks,
         List<List<Column>> keys,
-        @Nullable Rows cuts) {
+        @Nullable Ranges ranges) {
     static Layout scattered(int origin, int tasks) {
         return new Layout(origin, tasks, List.of(), null);
     }
 
     /** Whether rows that are equal on these columns are in one task. */
     boolean keepsTogether(List<Column> columns) {
-        return tasks == 1
-                || (!keys.isEmpty()
-                        && cuts == null
-                        && keys.stream().allMatch(key -> key.stream().anyMatch(columns::contains)));
+        return tasks == 1 || (!has(CutKeys.SPLIT) && isKeyedWithin(columns));
+    }
+
+    /** Whether it has keys, and all are among these columns. */
+    boolean isKeyedWithin(List<Column> columns) {
+        return !keys.isEmpty() && keys.stream().allMatch(key -> key.stream().anyMatch(columns::contains));
+    }
+
+    boolean has(CutKeys place) {
+        return ranges != null && ranges.cutKeys() == place;
+    }
+
+    /** One column for each key. */
+    List<Column> keyColumns() {
+        return Lists.map(keys, List::getFirst);
+    }
+
+    Rows cuts() {
+        return Objects.requireNonNull(ranges).cuts();
+    }
+
+    Layout with(CutKeys place) {
+        return new Layout(origin, tasks, keys, Objects.requireNonNull(ranges).with(place));
     }
 
     /** For each of its keys in order, a key of a join that has it on the given side. */
@@ -63,9 +84,9 @@ record Layout(
 
     private Layout mapKeys(UnaryOperator<List<Column>> map) {
         List<List<Column>> mapped = Lists.map(keys, map);
-        return mapped.stream().anyMatch(List::isEmpty)
+        return mapped.isEmpty() || mapped.stream().anyMatch(List::isEmpty)
                 ? scattered(origin, tasks)
-                : new Layout(origin, tasks, mapped, cuts);
+                : new Layout(origin, tasks, mapped, ranges == null ? null : ranges.mapTail(map));
     }
 
     private static List<Column> copies(Rel.Project project, List<Column> key) {
@@ -81,23 +102,31 @@ record Layout(
                 key, Lists.map(Lists.filter(join.keys(), pair -> key.contains(pair.left())), Rel.JoinKey::right));
     }
 
+    /** A column of the union holds a key if it does in every branch. */
     private Layout united(Rel.Union union, List<Layout> inputs) {
-        if (inputs.stream().anyMatch(input -> input.keys().size() != keys.size())) {
+        List<Layout> branches = IntStream.range(0, inputs.size())
+                .mapToObj(branch -> {
+                    Rel rows = union.branches().get(branch);
+                    return inputs.get(branch).after(Build.rename(rows, rows.columns(), union.columns()), List.of());
+                })
+                .toList();
+        return branches.stream().reduce(Layout::commonWith).orElseThrow();
+    }
+
+    private Layout commonWith(Layout other) {
+        if (other.origin != origin || other.keys.size() != keys.size() || (ranges == null) != (other.ranges == null)) {
             return scattered(origin, tasks);
         }
         List<List<Column>> common = IntStream.range(0, keys.size())
-                .mapToObj(key -> IntStream.range(0, union.columns().size())
-                        .filter(position -> IntStream.range(0, inputs.size())
-                                .allMatch(branch -> inputs.get(branch)
-                                        .keys()
-                                        .get(key)
-                                        .contains(union.branches()
-                                                .get(branch)
-                                                .columns()
-                                                .get(position))))
-                        .mapToObj(union.columns()::get)
-                        .toList())
+                .mapToObj(key -> Lists.filter(keys.get(key), other.keys.get(key)::contains))
                 .toList();
-        return new Layout(origin, tasks, common, cuts).mapKeys(key -> key);
+        return new Layout(origin, tasks, common, commonRanges(other)).mapKeys(key -> key);
+    }
+
+    private @Nullable Ranges commonRanges(Layout other) {
+        if (ranges == null || other.ranges == null || ranges.equals(other.ranges)) {
+            return ranges;
+        }
+        return ranges.with(has(CutKeys.SPLIT) || other.has(CutKeys.SPLIT) ? CutKeys.SPLIT : CutKeys.WHOLE);
     }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Edge;
+import reckon.plan.Expr;
 import reckon.plan.Rel;
 
 /** One operator or exchange, and where it runs. Nodes form a graph, so they are equal only to themselves. */
@@ -32,7 +33,13 @@ final class Node {
     private final double unfilteredRows;
     private final Rel handle;
 
-    Node(int id, Purpose purpose, Work work, List<Node> inputs, Layout layout, double rows) {
+    private final boolean derived;
+    private final int waits;
+
+    /** @param derived see {@link #isDerived} */
+    Node(int id, Purpose purpose, Work work, List<Node> inputs, Layout layout, double rows, boolean derived) {
+        this.derived = derived;
+        waits = inputs.stream().mapToInt(Node::waits).max().orElse(0) + (waitsForAll(work) ? 1 : 0);
         this.id = id;
         this.purpose = purpose;
         this.work = work;
@@ -55,6 +62,30 @@ final class Node {
                 rows * inputs.getFirst().unfilteredRows() / inputs.getFirst().rows();
             case Work.Operator _ -> inputs.isEmpty() ? rows : inputs.getFirst().unfilteredRows();
         };
+    }
+
+    private static boolean waitsForAll(Work work) {
+        return work instanceof Work.Exchange(Edge.Routing routing) && !(routing instanceof Edge.Routing.Forward);
+    }
+
+    /** The longest chain of exchanges before its rows that each need all of their senders. */
+    int waits() {
+        return waits;
+    }
+
+    /** Whether it adds one to that chain. */
+    boolean waitsForAll() {
+        return waitsForAll(work);
+    }
+
+    /** Whether it is in no stage of its own, but is computed from broadcasts in every task that reads it. */
+    boolean isDerived() {
+        return derived;
+    }
+
+    /** Whether each of its readers gets all of its rows. */
+    boolean isEverywhere() {
+        return derived || isBroadcast();
     }
 
     /** Above those of its inputs. */
@@ -107,6 +138,13 @@ final class Node {
 
     boolean isBroadcast() {
         return work instanceof Work.Exchange(Edge.Routing.Broadcast _);
+    }
+
+    /** A filter or projection that would give the same for a row in any task. */
+    boolean isRowByRow() {
+        return work instanceof Work.Operator(Rel operator)
+                && (operator instanceof Rel.Filter || operator instanceof Rel.Project)
+                && Operands.of(operator).allMatch(Expr::isSameInEveryTask);
     }
 
     boolean isScan() {

@@ -25,7 +25,7 @@ final class Operands {
         return of(operator).flatMap(expression -> expression.reads().stream());
     }
 
-    private static Stream<Expr> of(Rel operator) {
+    static Stream<Expr> of(Rel operator) {
         return switch (operator) {
             case Rel.Scan _, Rel.Read _, Rel.Receive _ -> Stream.of();
             case Rel.Values r -> r.rows().stream().flatMap(List::stream);
@@ -49,8 +49,8 @@ final class Operands {
             case Rel.Sieve r -> refs(Lists.join(r.keys(), r.bits().columns()));
             case Rel.AssignRange r ->
                 refs(Lists.join(SortKey.columnsOf(r.order()), r.cuts().columns()));
-            case Rel.Union _, Rel.Opaque _, Rel.Sample _ ->
-                operator.inputs().stream().flatMap(input -> refs(input.columns()));
+            case Rel.Sample r -> refs(r.keys().isEmpty() ? r.input().columns() : r.keys());
+            case Rel.Union _, Rel.Opaque _ -> operator.inputs().stream().flatMap(input -> refs(input.columns()));
         };
     }
 

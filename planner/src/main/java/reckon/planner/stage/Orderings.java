@@ -16,7 +16,7 @@ final class Orderings {
      * With so few partitions, even all the rows are within three times a task's share. With more, only a sample of the
      * rows themselves can rule out a hot key: a filter or a join may have made one that no input file shows.
      */
-    private static final int MOST_HASHED_WINDOW_PARTITIONS = 3;
+    static final int MOST_HASHED_WINDOW_PARTITIONS = 3;
 
     private static final String SMALL = "its input is small";
 
@@ -57,7 +57,17 @@ final class Orderings {
         boolean stays = !context.hasBarriers()
                 && context.grouping().isGrouped(input, window.keys())
                 && (small || input.tasks() > 1);
-        Optional<WindowFormulas> formulas = stays || small ? Optional.empty() : WindowFormulas.of(window, graph);
+        boolean followsRanges = !stays
+                && !context.hasBarriers()
+                && context.options().enabled(Rule.REUSE_PARTITIONING)
+                && WindowInRanges.suits(context, window, input);
+        Optional<WindowFormulas> formulas =
+                stays || (small && !followsRanges) ? Optional.empty() : WindowFormulas.of(window, graph);
+        if (formulas.isPresent() && followsRanges) {
+            return new Placed(
+                    WindowInRanges.place(context, window, formulas.get(), input, itemName(numbers)),
+                    "already in ranges of its order; only counts and offsets are sent");
+        }
         if (formulas.isPresent()) {
             return new Placed(
                     new SpreadWindow(context, window, formulas.get(), partitions).place(input, itemName(numbers)),

@@ -33,7 +33,9 @@ final class Placement {
     private final Exchanges exchanges;
     private final Estimator estimator;
     private final Orderings orderings;
+    private final MoveRowsOnce moves;
     private final Map<String, Rows> steps = new HashMap<>();
+    private final Map<String, MoveRowsOnce.Moved> moved = new HashMap<>();
     private final Set<Rel> numberedWindows = Collections.newSetFromMap(new IdentityHashMap<>());
     private final List<Planned.Operator> operators = new ArrayList<>();
 
@@ -45,6 +47,7 @@ final class Placement {
         exchanges = context.exchanges();
         estimator = context.estimator();
         orderings = new Orderings(context);
+        moves = new MoveRowsOnce(pipeline, context);
     }
 
     /** Fills the graph, and returns what became of each operator. */
@@ -53,6 +56,7 @@ final class Placement {
             Rows rows = place(step.name(), step.body());
             graph.enter(step.name());
             steps.put(step.name(), new SelfJoins(pipeline, context).prepare(step, rows));
+            moves.move(step, rows).ifPresent(inRanges -> moved.put(step.name(), inRanges));
             List<Column> columns = step.body().columns();
             switch (step.role()) {
                 case OUTPUT -> graph.sink(exchanges.forWriting(rows), columns, new Stage.Sink.Write(step.name()));
@@ -112,7 +116,7 @@ final class Placement {
             case Rel.Values _ -> Placed.inPlace(withAColumn(Rows.of(graph.add(operator, estimator.rows(operator)))));
             case Rel.Read read -> Placed.inPlace(read(read));
             case Rel.Filter _, Rel.Project _, Rel.Unnest _ -> inPlace(operator, inputs.getFirst());
-            case Rel.Union union -> Placed.inPlace(union(union, inputs));
+            case Rel.Union union -> Placed.inPlace(moves.follow(union, union(union, inputs)));
             case Rel.Join join -> new Joins(context).place(join, inputs.get(0), inputs.get(1));
             case Rel.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
             case Rel.Dedup dedup -> orderings.dedup(dedup, inputs.getFirst());
@@ -132,7 +136,13 @@ final class Placement {
     }
 
     private Rows read(Rel.Read read) {
-        return project(Objects.requireNonNull(steps.get(read.step()), read.step()), read.assignments());
+        Rows rows = project(Objects.requireNonNull(steps.get(read.step()), read.step()), read.assignments());
+        MoveRowsOnce.Moved inRanges = moved.get(read.step());
+        return inRanges != null
+                        && moves.serves(inRanges, read)
+                        && !context.grouping().isUsefulLater(rows, read)
+                ? project(inRanges.rows(), read.assignments())
+                : rows;
     }
 
     private Rows withAColumn(Rows rows) {

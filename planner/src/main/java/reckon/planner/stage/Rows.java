@@ -1,6 +1,7 @@
 package reckon.planner.stage;
 
 import java.util.List;
+import java.util.Optional;
 import reckon.plan.Column;
 import reckon.plan.Rel;
 
@@ -40,5 +41,23 @@ record Rows(List<Node> parts) {
     /** Whether rows that are equal on these columns are in one task. */
     boolean keepsTogether(List<Column> keys) {
         return parts.size() == 1 && only().layout().keepsTogether(keys);
+    }
+
+    int waits() {
+        return parts.stream().mapToInt(Node::waits).max().orElse(0);
+    }
+
+    /** The layout of the first part, if the rows lie in ranges: all of them, or all but a second part with the cut keys. */
+    Optional<Layout> ranged() {
+        Layout first = parts.getFirst().layout();
+        Layout last = parts.getLast().layout();
+        boolean isRanged = parts.size() == 1
+                ? first.ranges() != null && !first.has(Ranges.CutKeys.ALONE)
+                : parts.size() == 2
+                        && first.has(Ranges.CutKeys.ABSENT)
+                        && last.has(Ranges.CutKeys.ALONE)
+                        && first.cuts().equals(last.cuts())
+                        && first.keys().equals(last.keys());
+        return isRanged ? Optional.of(first) : Optional.empty();
     }
 }

@@ -47,7 +47,8 @@ final class SlidingWindow {
         Rows cuts = Cuts.of(context, input, peerOrder, ranges);
         Column range = graph.column("range", Type.INTEGER);
         Rows routed = graph.inOrderTo("route", () -> route(input, cuts, reaches, range));
-        Rows received = Rows.of(graph.exchangeByRange(routed, range, ranges, SortKey.columnsOf(keyOrder), cuts));
+        Rows received = Rows.of(graph.exchangeByRange(
+                routed, range, ranges, SortKey.columnsOf(keyOrder), new Ranges(cuts, Ranges.CutKeys.SPLIT, null)));
         Expr atHome = new Expr.Compare(Expr.Comparison.EQUAL, own.ref(), range.ref());
         return graph.map(
                 received,
@@ -109,7 +110,7 @@ final class SlidingWindow {
     }
 
     private Rows assign(Rows rows, Rows cuts, Column result) {
-        Rel all = context.exchanges().broadcast(cuts, rows.tasks()).handle();
+        Rel all = context.smallValues().at(cuts, rows).handle();
         return graph.map(rows, part -> new Rel.AssignRange(part, peerOrder, all, result));
     }
 }

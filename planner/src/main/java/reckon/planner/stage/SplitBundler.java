@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import reckon.plan.Lists;
 import reckon.plan.Source;
@@ -38,12 +39,34 @@ final class SplitBundler {
                 .boxed()
                 .toList();
         List<List<Split>> bundles = new ArrayList<>();
-        for (List<Integer> group : Lists.grouped(
-                readable,
-                file -> files.get(file).holders().stream().sorted().distinct().toList())) {
+        for (List<Integer> group : Lists.grouped(readable, this::holdersOf)) {
             bundles.addAll(cut(group, taskSeconds));
         }
         return bundles.isEmpty() ? List.of(List.of()) : bundles;
+    }
+
+    /** So many single pieces, evenly spaced over all files, in about so many tasks. All pieces, if there are no more. */
+    List<List<Split>> evenlySpread(int wanted, int tasks) {
+        long pieces = files.stream().mapToLong(Source.PinnedFile::pieces).sum();
+        double stride = Math.max(1, (double) pieces / wanted);
+        List<Split> picked = new ArrayList<>();
+        long first = 0;
+        for (int file = 0; file < files.size(); first += files.get(file++).pieces()) {
+            for (long next;
+                    (next = (long) ((picked.size() + 0.5) * stride))
+                            < first + files.get(file).pieces(); ) {
+                picked.add(new Split(file, (int) (next - first), (int) (next - first) + 1));
+            }
+        }
+        int perTask = Math.max(1, Math.ceilDiv(picked.size(), tasks));
+        List<List<Split>> bundles = Lists.grouped(picked, split -> holdersOf(split.file())).stream()
+                .flatMap(group -> group.stream().gather(Gatherers.windowFixed(perTask)))
+                .toList();
+        return bundles.isEmpty() ? List.of(List.of()) : bundles;
+    }
+
+    private List<String> holdersOf(int file) {
+        return files.get(file).holders().stream().sorted().distinct().toList();
     }
 
     /** Lays the files end to end, and gives each piece to the task that its middle falls in. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
+import reckon.planner.PlanOptions;
 
 /**
  * Groups operators into stages. Each joins the stages of its inputs, unless that stage would then wait for itself; its
@@ -39,18 +40,22 @@ final class StageCutter {
     }
 
     private final Needs needs;
+    private final WaitChains chains;
     private final Map<Node, Group> groups = new LinkedHashMap<>();
 
-    private StageCutter(Needs needs) {
+    private StageCutter(Needs needs, WaitChains chains) {
         this.needs = needs;
+        this.chains = chains;
     }
 
     /** The operators of each stage, both in an order in which they can run. */
-    static List<List<Node>> cut(Graph graph, Needs needs) {
-        StageCutter cutter = new StageCutter(needs);
-        graph.nodes().stream()
-                .filter(node -> needs.isLive(node) && !node.isExchange())
-                .forEach(cutter::add);
+    static List<List<Node>> cut(Graph graph, Needs needs, PlanOptions.Cluster cluster) {
+        StageCutter cutter = new StageCutter(needs, new WaitChains(graph, needs, cluster));
+        List<Node> operators =
+                Lists.filter(graph.nodes(), node -> needs.isLive(node) && !node.isExchange() && !node.isDerived());
+        operators.forEach(cutter::add);
+        // Last, since a reader that turns out to need something later can as well read the exchange later.
+        operators.forEach(cutter::joinFellowReaders);
         Map<Group, Integer> depths = new HashMap<>();
         return cutter.groups.values().stream()
                 .distinct()
@@ -65,19 +70,35 @@ final class StageCutter {
         Group home = new Group(node.tasks());
         home.nodes.add(node);
         groups.put(node, home);
-        List<Node> mates = new ArrayList<>();
         for (Node input : node.inputs()) {
-            if (input.isExchange()) {
-                home.senders.addAll(input.inputs());
+            if (input.isExchange() || input.isDerived()) {
+                addSenders(input, home.senders);
             } else {
                 home.neighbours.add(input);
-                mates.add(input);
             }
         }
-        mates.sort(Comparator.comparingDouble(Node::rows).reversed());
-        if (mates.isEmpty() && !node.inputs().isEmpty()) {
-            mates.addAll(Lists.filter(needs.readers(node.inputs().getFirst()), groups::containsKey));
+        join(
+                node,
+                home.neighbours.stream()
+                        .sorted(Comparator.comparingDouble(Node::rows).reversed())
+                        .toList());
+    }
+
+    private static void addSenders(Node input, Set<Node> senders) {
+        if (input.isExchange()) {
+            senders.addAll(input.inputs());
+        } else {
+            input.inputs().forEach(below -> addSenders(below, senders));
         }
+    }
+
+    private void joinFellowReaders(Node node) {
+        if (!node.inputs().isEmpty() && node.inputs().getFirst().isExchange()) {
+            join(node, Lists.filter(needs.readers(node.inputs().getFirst()), groups::containsKey));
+        }
+    }
+
+    private void join(Node node, List<Node> mates) {
         // Joining one group can clear the way to another that lay behind it.
         for (int pass = 0; pass < mates.size(); pass++) {
             boolean merged = false;
@@ -97,7 +118,14 @@ final class StageCutter {
         if (earlier.equals(later) || earlier.tasks != later.tasks || (earlier.scans() && later.scans())) {
             return false;
         }
-        return !mustFollow(later, earlier) && !mustFollow(earlier, later) && !wouldDelay(earlier, later);
+        List<Node> held = Stream.concat(
+                        later.neighbours.stream().filter(node -> groupOf(node).equals(earlier)),
+                        earlier.neighbours.stream().filter(node -> groupOf(node).equals(later)))
+                .toList();
+        return !chains.isQuickerApart(earlier.nodes, later.nodes, held)
+                && !mustFollow(later, earlier)
+                && !mustFollow(earlier, later)
+                && !wouldDelay(earlier, later);
     }
 
     /** Whether an exchange or a third stage lies between two groups. */

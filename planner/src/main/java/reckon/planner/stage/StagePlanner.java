@@ -25,7 +25,7 @@ public final class StagePlanner {
                 graph,
                 needs,
                 new StageSummary(graph, pipeline.sources(), options.cluster()),
-                StageCutter.cut(graph, needs));
+                StageCutter.cut(graph, needs, options.cluster()));
         List<List<StagePlan.Agreement>> agreements = Lists.map(
                 graph.agreed(),
                 agreed -> agreed.nodes().stream()

@@ -99,14 +99,17 @@ final class StageSummary {
         }
         if (operator instanceof Rel.Scan scan) {
             Source source = sources.get(scan.source());
-            return Costs.scanSeconds(source, scan.columns()) + source.files().size() * Costs.FILE_OPEN_SECONDS;
+            double share = Math.min(1, node.rows() / (double) Math.max(1, source.rows()));
+            return share
+                    * (Costs.scanSeconds(source, scan.columns())
+                            + source.files().size() * Costs.FILE_OPEN_SECONDS);
         }
         double seconds = node.inputs().isEmpty() ? 0 : node.inputs().getFirst().rows() * Costs.rowSeconds(operator);
         if (operator instanceof Rel.Join) {
             Node right = node.inputs().getLast();
             seconds += right.rows()
                     * Costs.BUILD_ROW_SECONDS
-                    * (right.isBroadcast() ? Math.min(node.tasks(), cluster.slots()) : 1);
+                    * (right.isEverywhere() ? Math.min(node.tasks(), cluster.slots()) : 1);
         }
         if (graph.sinkOf(node).orElse(null) instanceof Stage.Sink.Write) {
             seconds += node.rows() * Costs.WRITE_ROW_SECONDS + node.tasks() * Costs.FILE_WRITE_SECONDS;

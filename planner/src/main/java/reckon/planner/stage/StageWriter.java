@@ -164,6 +164,9 @@ final class StageWriter {
                     Lists.map(edges, edge -> new Rel.Receive(edge.id(), graph.copies(edge.columns()))),
                     needs.of(input));
         }
+        if (input.isDerived()) {
+            return body(input);
+        }
         if (stageOf(input) != stageOf(reader)) {
             return receive(edge(new Link(input, input)));
         }

@@ -1,0 +1,118 @@
+package reckon.planner.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import reckon.plan.Column;
+import reckon.plan.Lists;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.planner.PlanOptions;
+import reckon.planner.estimate.Costs;
+
+/**
+ * Samples rows for cuts before the rows exist: from pieces throughout the files that they come from. The cuts are then
+ * there when the rows are, and nothing waits for them.
+ *
+ * <p>It follows the columns back to a scan and its own filters. If at least half of those rows get to where the cuts are
+ * used, no range has more than twice its share, however the others were chosen.
+ */
+final class UpstreamSample {
+    private static final double LEAST_SHARE_KEPT = 0.5;
+
+    /** Rows that lie together in a file are alike, so a range's share of a sorted input must span several pieces. */
+    private static final int PIECES_A_RANGE = 2;
+
+    /** @param nodes a scan, then the filters and projections on it */
+    private record Origin(List<Node> nodes, List<Column> columns) {}
+
+    private UpstreamSample() {}
+
+    /** In one task, with the given columns. It is of the rows themselves if no earlier ones can stand for them. */
+    static Rows of(Context context, Rows rows, List<Column> columns, int ranges) {
+        return Optional.of(rows)
+                .filter(all -> all.parts().size() == 1)
+                .flatMap(all -> originOf(all.only(), columns))
+                .filter(origin -> rows.count()
+                        >= LEAST_SHARE_KEPT * origin.nodes().getLast().rows())
+                .flatMap(origin -> thinned(context, origin, rows, ranges))
+                .map(thinned ->
+                        context.graph().map(thinned.rows(), part -> Build.rename(part, thinned.columns(), columns)))
+                .map(thinned -> context.sample(thinned, columns, ranges))
+                .orElseGet(() -> context.sample(rows, columns, ranges));
+    }
+
+    private static Optional<Origin> originOf(Node last, List<Column> wanted) {
+        List<Node> path = new ArrayList<>();
+        List<Column> columns = wanted;
+        List<Column> atEndOfPath = wanted;
+        for (Node node = last;
+                node.columns().containsAll(columns);
+                node = node.inputs().getFirst()) {
+            if (node.isScan() || node.isRowByRow()) {
+                atEndOfPath = path.isEmpty() ? columns : atEndOfPath;
+                path.add(node);
+                if (node.isScan()) {
+                    return Optional.of(new Origin(path.reversed(), atEndOfPath));
+                }
+                if (node.work() instanceof Node.Work.Operator(Rel.Project project)) {
+                    Map<Column, Column> sources = Build.sources(project.assignments());
+                    if (!sources.keySet().containsAll(columns)) {
+                        break;
+                    }
+                    columns = Lists.map(columns, sources::get);
+                }
+            } else if (passesRowsOn(node)) {
+                path.clear();
+            } else {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** It drops rows of its first input, and at most repeats a few. */
+    private static boolean passesRowsOn(Node node) {
+        return switch (node.work()) {
+            case Node.Work.Exchange _ -> node.inputs().size() == 1;
+            case Node.Work.Operator(Rel.Dedup _), Node.Work.Operator(Rel.Window _) -> true;
+            case Node.Work.Operator(Rel.Join _) ->
+                node.rows() <= node.inputs().getFirst().rows() / LEAST_SHARE_KEPT;
+            case Node.Work.Operator _ -> false;
+        };
+    }
+
+    private record Thinned(Rows rows, List<Column> columns) {}
+
+    /** Empty if reading the pieces would take longer than the rows would wait for a sample of their own. */
+    private static Optional<Thinned> thinned(Context context, Origin origin, Rows rows, int ranges) {
+        Graph graph = context.graph();
+        if (!(origin.nodes().getFirst().work() instanceof Node.Work.Operator(Rel.Scan scan))) {
+            return Optional.empty();
+        }
+        Source source = context.sources().get(scan.source());
+        long pieces =
+                source.files().stream().mapToLong(Source.PinnedFile::pieces).sum();
+        double share = Math.min(1, (double) PIECES_A_RANGE * ranges / Math.max(1, pieces));
+        PlanOptions.Cluster cluster = context.options().cluster();
+        double readSeconds =
+                share * Costs.scanSeconds(source, Lists.filter(scan.columns(), column -> isRead(column, origin)));
+        double heldSeconds = 2 * graph.bytes(rows) / Costs.CODEC_BYTES_PER_SECOND;
+        if ((readSeconds - heldSeconds) / cluster.slots() > Costs.waitSeconds(cluster)) {
+            return Optional.empty();
+        }
+        List<List<Split>> tasks = new SplitBundler(source, 0).evenlySpread(PIECES_A_RANGE * ranges, cluster.slots());
+        Node node = graph.inOrderTo(
+                "sample",
+                () -> graph.scan(scan, tasks, share * origin.nodes().getFirst().rows()));
+        List<Node> above = origin.nodes().subList(1, origin.nodes().size());
+        return Optional.of(new Thinned(graph.repeat(above, Rows.of(node), share), origin.columns()));
+    }
+
+    /** By name, since projections on the way give a column new ids. */
+    private static boolean isRead(Column scanned, Origin origin) {
+        return origin.columns().stream().anyMatch(column -> column.name().equals(scanned.name()));
+    }
+}
