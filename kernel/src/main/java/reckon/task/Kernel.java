@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
-import reckon.plan.TaskReport;
 
 /**
  * Runs tasks. One serves a whole worker process, and any thread may call it. DuckDB recurses on the caller's stack, so
@@ -56,7 +55,7 @@ public final class Kernel implements AutoCloseable {
      *
      * @param attempt unique within the run, and safe in a file name
      */
-    public TaskReport run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
+    public Computed run(StagePlan plan, RunSettings run, int stage, int task, String attempt, TaskPorts ports) {
         needed = true;
         Slot slot = idle.pollFirst();
         if (slot == null) {

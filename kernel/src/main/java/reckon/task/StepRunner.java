@@ -21,18 +21,22 @@ final class StepRunner {
     private final Task task;
     private final Operators operators;
     private final List<TaskReport.Sent> sent = new ArrayList<>();
-    private final List<TaskReport.OutputFile> files = new ArrayList<>();
+    private final List<Computed.Written> files = new ArrayList<>();
+
+    private final List<Staging.File> created = new ArrayList<>();
 
     private StepRunner(Task task) {
         this.task = task;
         this.operators = new Operators(task);
     }
 
-    static TaskReport run(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
+    static Computed run(Attempt attempt, Slot slot, MemoryBudget budget, BroadcastCache broadcasts) {
         Task task = new Task(attempt, slot, budget, broadcasts);
+        StepRunner runner = new StepRunner(task);
         try (task) {
-            return new StepRunner(task).runSteps();
+            return runner.runSteps();
         } catch (RuntimeException | Error e) {
+            runner.discardFiles(e);
             if (!attempt.ports().isCancelled()) {
                 slot.closeDatabases();
             }
@@ -43,7 +47,17 @@ final class StepRunner {
         }
     }
 
-    private TaskReport runSteps() {
+    private void discardFiles(Throwable failure) {
+        for (Staging.File file : created) {
+            try {
+                file.close();
+            } catch (RuntimeException e) {
+                failure.addSuppressed(e);
+            }
+        }
+    }
+
+    private Computed runSteps() {
         for (Stage.Step step : task.attempt().stage().steps()) {
             if (!task.steps().isInlined(step)) {
                 try {
@@ -54,7 +68,7 @@ final class StepRunner {
                 }
             }
         }
-        return task.report(sent, files);
+        return new Computed(task.report(sent), List.copyOf(files));
     }
 
     private void run(Stage.Step step) {
@@ -119,9 +133,9 @@ final class StepRunner {
                 .findFirst()
                 .orElseThrow();
         Staging staging = Staging.open(task.attempt().run(), task.slot().scratch());
-        try (Staging.File file = staging.create(name, task.attempt().name())) {
-            BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
-            files.add(file.finish(TableFiles.write(task, table, all, file.path())));
-        }
+        Staging.File file = staging.create(name, task.attempt().name());
+        created.add(file);
+        BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
+        files.add(new Computed.Written(file, TableFiles.write(task, table, all, file.path())));
     }
 }

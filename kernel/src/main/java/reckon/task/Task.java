@@ -94,11 +94,11 @@ final class Task implements AutoCloseable {
         return Objects.requireNonNullElse(failedStep, attempt.stage().name());
     }
 
-    TaskReport report(List<TaskReport.Sent> sent, List<TaskReport.OutputFile> files) {
+    TaskReport report(List<TaskReport.Sent> sent) {
         return new TaskReport(
                 scanners.keySet().stream().mapToLong(Scanner::inputRows).sum(),
                 List.copyOf(sent),
-                List.copyOf(files),
+                List.of(),
                 numberings.stream()
                         .flatMap(numbering -> numbering.drawn().stream())
                         .toList(),

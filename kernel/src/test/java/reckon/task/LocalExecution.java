@@ -94,7 +94,8 @@ public final class LocalExecution implements AutoCloseable {
     private FinishedTask runTask(StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange) {
         long startNanos = System.nanoTime();
         TaskReport report = kernel.run(
-                plan, settings, stage.id(), task, stage.id() + "-" + task, exchange.ports(task, () -> false));
+                        plan, settings, stage.id(), task, stage.id() + "-" + task, exchange.ports(task, () -> false))
+                .store();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         return new FinishedTask(stage.id(), task, report, receivedRows(exchange, stage, task), seconds);
     }

@@ -21,7 +21,17 @@ public record RunDetail(Explanation plan, long nowMillis, List<Stage> stages, Li
 
     /** Written as an array, since a large run has tens of thousands. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"stage", "task", "worker", "assignedMillis", "startMillis", "endMillis", "state", "copy", "note"
+    @JsonPropertyOrder({
+        "stage",
+        "task",
+        "worker",
+        "assignedMillis",
+        "startMillis",
+        "endMillis",
+        "state",
+        "copy",
+        "note",
+        "storingMillis"
     })
     public record Attempt(
             int stage,
@@ -32,5 +42,6 @@ public record RunDetail(Explanation plan, long nowMillis, List<Stage> stages, Li
             long endMillis,
             String state,
             boolean copy,
-            String note) {}
+            String note,
+            long storingMillis) {}
 }

@@ -51,7 +51,8 @@ record RunRecord(Explanation plan, long submittedMillis, long takenMillis, RunVi
                 sinceSubmit(attempt.endedMillis()),
                 attempt.state().name().toLowerCase(Locale.ROOT),
                 attempt.copy(),
-                attempt.note());
+                attempt.note(),
+                sinceSubmit(attempt.storingMillis()));
     }
 
     private long sinceSubmit(long millis) {

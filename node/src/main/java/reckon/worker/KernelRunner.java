@@ -3,8 +3,8 @@ package reckon.worker;
 import reckon.input.InputRoots;
 import reckon.plan.Stage;
 import reckon.plan.TaskPorts;
-import reckon.plan.TaskReport;
 import reckon.protocol.Work;
+import reckon.task.Computed;
 import reckon.task.Kernel;
 
 /** Executes tasks in the kernel, which it warms up in the background until the first one arrives. */
@@ -20,7 +20,7 @@ final class KernelRunner implements TaskRunner {
     }
 
     @Override
-    public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+    public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
         warmUp.stop();
         checkInput(work, work.plan().stages().get(stage), task);
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);

@@ -1,12 +1,12 @@
 package reckon.worker;
 
 import reckon.plan.TaskPorts;
-import reckon.plan.TaskReport;
 import reckon.protocol.Work;
+import reckon.task.Computed;
 
 /** What executes a worker's tasks. Any thread may call it. */
 interface TaskRunner extends AutoCloseable {
-    TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports);
+    Computed run(Work work, int stage, int task, String attempt, TaskPorts ports);
 
     /** Drops what is cached for a run. */
     void forget(String runId);

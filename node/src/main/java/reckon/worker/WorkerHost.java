@@ -36,6 +36,7 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Work;
 import reckon.protocol.WorkerInfo;
+import reckon.task.Computed;
 import reckon.task.Kernel;
 
 /**
@@ -53,6 +54,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService sender = threads("sender", 1);
     private final ExecutorService chores = threads("chores", 2);
     private final ExecutorService taskThreads;
+    private final ExecutorService uploads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final WorkerNode.Handler handler;
     private final TaskRunner runner;
@@ -69,6 +71,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         this.handler = messaging.handler();
         this.runner = runner;
         taskThreads = threads("task", settings.slots());
+        uploads = threads("upload", WorkerCore.STORING_A_SLOT * settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
@@ -215,21 +218,39 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void execute(Job job) {
         CompletableFuture<Work> work = Objects.requireNonNull(works.get(job.run()));
-        taskThreads.execute(() -> {
+        taskThreads.execute(() -> attempt(job, () -> {
             long startMillis = nowMillis();
-            try {
-                String attempt = "a" + Long.toHexString(job.attempt());
-                TaskReport report = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
-                long millis = nowMillis() - startMillis;
-                onCore(now -> core.finished(job, report, millis, now));
-            } catch (ReckonException e) {
-                failed(job, e.kind(), e.getMessage(), e);
-            } catch (OutOfMemoryError e) {
-                failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
-            } catch (RuntimeException | Error e) {
-                failed(job, Kind.TRANSIENT, "Internal error: " + e, e);
+            String attempt = "a" + Long.toHexString(job.attempt());
+            Computed computed = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
+            long millis = nowMillis() - startMillis;
+            if (computed.files().isEmpty()) {
+                onCore(now -> core.finished(job, computed.report(), millis, now));
+            } else {
+                onCore(now -> core.computed(job, computed.report(), millis, now));
+                uploads.execute(() -> attempt(job, () -> store(job, computed, millis)));
             }
-        });
+        }));
+    }
+
+    private void store(Job job, Computed computed, long millis) {
+        if (job.isCancelled()) {
+            computed.close();
+            throw new ReckonException(Kind.TRANSIENT, "The attempt was cancelled");
+        }
+        TaskReport report = computed.store();
+        onCore(now -> core.finished(job, report, millis, now));
+    }
+
+    private void attempt(Job job, Runnable step) {
+        try {
+            step.run();
+        } catch (ReckonException e) {
+            failed(job, e.kind(), e.getMessage(), e);
+        } catch (OutOfMemoryError e) {
+            failed(job, Kind.MEMORY, "A task does not fit the worker's memory: " + e.getMessage(), e);
+        } catch (RuntimeException | Error e) {
+            failed(job, Kind.TRANSIENT, "Internal error: " + e, e);
+        }
     }
 
     private void failed(Job job, Kind kind, String cause, Throwable error) {
@@ -273,9 +294,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
         onCore(_ -> core.close());
         coreThread.shutdown();
         transport.close();
-        List.of(sender, chores, taskThreads).forEach(ExecutorService::shutdown);
+        List.of(sender, chores, taskThreads, uploads).forEach(ExecutorService::shutdown);
         try {
-            return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
+            return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
+                    && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;

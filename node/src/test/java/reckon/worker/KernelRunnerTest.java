@@ -32,7 +32,8 @@ class KernelRunnerTest {
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
             try (var runner = new KernelRunner(kernel, InputRoots.anywhere())) {
-                assertThat(CompletableFuture.supplyAsync(() -> runner.run(work, 0, 0, "a", new NoEdges())))
+                assertThat(CompletableFuture.supplyAsync(
+                                () -> runner.run(work, 0, 0, "a", new NoEdges()).store()))
                         .succeedsWithin(Duration.ofSeconds(30))
                         .isEqualTo(new TaskReport(0, List.of(), List.of(), List.of()));
             }

@@ -15,6 +15,7 @@ import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Topology;
 import reckon.protocol.Work;
+import reckon.task.Computed;
 
 /**
  * Times a {@link PageChain} on hundreds of workers over real TLS. Several workers share a JVM, so that they fit one
@@ -39,7 +40,7 @@ final class ManyWorkers {
 
     private record Uneven(PageChain chain) implements TaskRunner {
         @Override
-        public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+        public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
             long share = Math.floorMod(TaskReport.Drawn.digestOf(1_000_000L * stage + task), 200);
             LockSupport.parkNanos(SHORTEST_TASK.toNanos() * (100 + share) / 100);
             return chain.run(work, stage, task, attempt, ports);

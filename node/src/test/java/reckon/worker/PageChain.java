@@ -10,6 +10,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Work;
+import reckon.task.Computed;
 
 /**
  * A chain of all-to-all stages whose pages hold a hash of everything that led to them, in order. Each task reports its
@@ -31,7 +32,7 @@ record PageChain(int stages, int tasks, int pagesPerBlock, int pageBytes) implem
     }
 
     @Override
-    public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+    public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
         long[] hash = {task};
         if (stage > 0) {
             ports.receive(stage - 1)
@@ -39,7 +40,7 @@ record PageChain(int stages, int tasks, int pagesPerBlock, int pageBytes) implem
                             page -> hash[0] = mix(hash[0], ByteBuffer.wrap(page).getLong(pageBytes - 8)));
         }
         if (stage + 1 == stages) {
-            return new TaskReport(hash[0], List.of(), List.of(), List.of());
+            return new Computed(new TaskReport(hash[0], List.of(), List.of(), List.of()), List.of());
         }
         for (int page = 0; page < pagesPerBlock; page++) {
             for (int partition = 0; partition < tasks; partition++) {
@@ -53,8 +54,13 @@ record PageChain(int stages, int tasks, int pagesPerBlock, int pageBytes) implem
             }
         }
         long pages = (long) tasks * pagesPerBlock;
-        return new TaskReport(
-                hash[0], List.of(new TaskReport.Sent(stage, pages, pages * pageBytes, hash[0])), List.of(), List.of());
+        return new Computed(
+                new TaskReport(
+                        hash[0],
+                        List.of(new TaskReport.Sent(stage, pages, pages * pageBytes, hash[0])),
+                        List.of(),
+                        List.of()),
+                List.of());
     }
 
     /** The hash of every task, by stage and task. */

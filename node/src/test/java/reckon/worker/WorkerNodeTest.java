@@ -23,6 +23,7 @@ import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 import reckon.protocol.Topology;
 import reckon.protocol.Work;
+import reckon.task.Computed;
 
 class WorkerNodeTest {
     private static final long PLENTY = 1L << 30;
@@ -34,7 +35,7 @@ class WorkerNodeTest {
     /** The chain, with something done at the start of each task. */
     private record Hooked(IntConsumer atStage) implements TaskRunner {
         @Override
-        public TaskReport run(Work work, int stage, int task, String attempt, TaskPorts ports) {
+        public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
             atStage.accept(stage);
             return CHAIN.run(work, stage, task, attempt, ports);
         }

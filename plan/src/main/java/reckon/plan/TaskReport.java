@@ -16,6 +16,10 @@ public record TaskReport(
         this(inputRows, sent, files, drawn, List.of());
     }
 
+    public TaskReport withFiles(List<OutputFile> stored) {
+        return new TaskReport(inputRows, sent, List.copyOf(stored), drawn, scans);
+    }
+
     /** @param digest the sum of a hash of every row, so it does not depend on their order or their pages */
     public record Sent(int edge, long rows, long bytes, long digest) {}
 

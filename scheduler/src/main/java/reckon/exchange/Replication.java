@@ -238,7 +238,8 @@ final class Replication {
     List<Report.Active> active() {
         return copies.values().stream()
                 .filter(copy -> !copy.isRepair)
-                .map(copy -> new Report.Active(copy.result.attempt(), copy.result.stage(), copy.result.task(), true))
+                .map(copy ->
+                        new Report.Active(copy.result.attempt(), copy.result.stage(), copy.result.task(), true, null))
                 .toList();
     }
 }

@@ -15,6 +15,8 @@ final class Slots {
             Comparator.<Job>comparingInt(job -> job.assign.priority()).thenComparingLong(Job::attempt));
     private final Map<Job, WorkerRun> executing = new HashMap<>();
 
+    private final Map<Job, WorkerRun> storing = new HashMap<>();
+
     Slots(int count, WorkerEffects effects) {
         this.count = count;
         this.effects = effects;
@@ -29,13 +31,20 @@ final class Slots {
         ready.remove(job);
     }
 
-    /** Frees the slot of a job that has returned. */
+    /** Frees the slot of a job that goes on to store its files. */
+    WorkerRun vacated(Job job) {
+        WorkerRun run = Objects.requireNonNull(executing.remove(job));
+        storing.put(job, run);
+        return run;
+    }
+
+    /** Forgets a job that has ended. */
     WorkerRun returned(Job job) {
-        return Objects.requireNonNull(executing.remove(job));
+        return Objects.requireNonNull((executing.containsKey(job) ? executing : storing).remove(job));
     }
 
     void fill() {
-        while (executing.size() < count && !ready.isEmpty()) {
+        while (executing.size() < count && storing.size() < count * WorkerCore.STORING_A_SLOT && !ready.isEmpty()) {
             Map.Entry<Job, WorkerRun> next = ready.pollFirstEntry();
             executing.put(next.getKey(), next.getValue());
             effects.execute(next.getKey());

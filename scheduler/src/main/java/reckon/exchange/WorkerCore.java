@@ -24,6 +24,9 @@ public final class WorkerCore {
     /** How often {@link #tick} is to be called. Only heartbeats and time-outs wait for it. */
     public static final int TICK_MILLIS = 50;
 
+    /** So many jobs for each slot may be storing their files before no further one starts. */
+    public static final int STORING_A_SLOT = 4;
+
     private static final long PLAN_PATIENCE_MILLIS = 1_000;
     private static final int REMEMBERED_ENDS = 1_000;
 
@@ -82,6 +85,13 @@ public final class WorkerCore {
             // Whatever is wrong with the disk, this worker cannot be a home.
             run.diskFull(failure.getMessage());
         }
+    }
+
+    /** The job has left its slot with files that are not durable yet. It still ends as finished or failed. */
+    public void computed(Job job, TaskReport withoutFiles, long taskMillis, long nowMillis) {
+        session.setClock(nowMillis);
+        slots.vacated(job).computed(job, withoutFiles, taskMillis);
+        slots.fill();
     }
 
     public void finished(Job job, TaskReport report, long taskMillis, long nowMillis) {

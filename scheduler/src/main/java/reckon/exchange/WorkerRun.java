@@ -13,10 +13,12 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.Report;
-import reckon.protocol.Result;
 
 /** One run on one worker: hands each event to the part that deals with it. */
 final class WorkerRun {
+    /** An attempt that has left its slot, and has yet to make its files durable. */
+    private record Storing(Job job, @Nullable Output output, Report.Storing report) {}
+
     final RunContext context;
     private final Slots slots;
     private final Inbox inbox;
@@ -28,6 +30,7 @@ final class WorkerRun {
     private final Replication replication;
     private final HeldPushes pushes;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
+    private final Map<Long, Storing> storing = new LinkedHashMap<>();
     private Order.@Nullable Tally tally;
     private boolean hasReportedDiskFull;
 
@@ -129,22 +132,50 @@ final class WorkerRun {
         context.session.report(new Report.Started(context.name, job.attempt(), job.inputBytes()));
     }
 
-    void finished(Job job, TaskReport report, long millis) {
-        if (!job.isCancelled()) {
-            Output output = job.complete(report, millis);
-            outputs.add(job.attempt(), output);
-            Result result = Objects.requireNonNull(output.result);
-            replication.begin(result, output);
-            if (job.assign.push()) {
-                pushes.add(result);
-            }
+    /** Its blocks leave now, and count at once unless they are durable. */
+    void computed(Job job, TaskReport report, long millis) {
+        Output output = release(job, report, millis);
+        boolean countsNow = output != null && output.durableBlocks(job.stage()).isEmpty();
+        var progress = new Report.Storing(
+                context.name, job.attempt(), countsNow ? Objects.requireNonNull(output).result : null);
+        storing.put(job.attempt(), new Storing(job, output, progress));
+        if (output != null) {
+            context.session.report(progress);
         }
-        close(attemptOf(job), !job.isCancelled());
-        pushes.pushIfDue();
         flush();
     }
 
+    void finished(Job job, TaskReport report, long millis) {
+        Storing stored = storing.remove(job.attempt());
+        Output output = stored == null ? release(job, report, millis) : stored.output();
+        if (output != null && !job.isCancelled()) {
+            output.result = Objects.requireNonNull(output.result).with(report);
+            replication.begin(output.result, output);
+        }
+        flush();
+    }
+
+    /** Lets go of a job's input, and sends its blocks on their way. Null if it was cancelled. */
+    private @Nullable Output release(Job job, TaskReport report, long millis) {
+        Output output = job.isCancelled() ? null : job.complete(report, millis);
+        if (output != null) {
+            outputs.add(job.attempt(), output);
+            if (job.assign.push()) {
+                pushes.add(Objects.requireNonNull(output.result));
+            }
+        }
+        close(attemptOf(job), output != null);
+        pushes.pushIfDue();
+        return output;
+    }
+
     void failed(Job job, ReckonException.Kind kind, String cause) {
+        if (storing.remove(job.attempt()) != null) {
+            if (!job.isCancelled()) {
+                context.session.report(new Report.Failed(context.name, job.attempt(), kind, cause));
+            }
+            return;
+        }
         Gathering attempt = attemptOf(job);
         // Whatever the task made of an input that could not be read, another attempt can fetch it again.
         boolean wasDamaged = attempt.dropDamaged();
@@ -160,6 +191,10 @@ final class WorkerRun {
 
     private void cancel(long id) {
         replication.cancel(id);
+        Storing stored = storing.get(id);
+        if (stored != null) {
+            stored.job().cancel();
+        }
         Gathering attempt = attempts.get(id);
         if (attempt == null) {
             return;
@@ -208,9 +243,13 @@ final class WorkerRun {
         for (Gathering attempt : attempts.values()) {
             if (attempt.job == null || !attempt.job.isCancelled()) {
                 Order.Assign assign = attempt.assign;
-                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started));
+                active.add(new Report.Active(assign.attempt(), assign.stage(), assign.task(), attempt.started, null));
             }
         }
+        storing.values().stream()
+                .filter(each -> !each.job().isCancelled())
+                .forEach(each -> active.add(new Report.Active(
+                        each.job().attempt(), each.job().stage(), each.job().task(), true, each.report())));
         return new Report.Holding(context.name, context.shape().id(), outputs.results(), active, tally);
     }
 
@@ -222,6 +261,7 @@ final class WorkerRun {
     /** Jobs that are executing still return to it. */
     void end() {
         List.copyOf(attempts.keySet()).forEach(this::cancel);
+        storing.keySet().forEach(this::cancel);
         transit.clear();
         routes.close();
         outbox.close();
@@ -230,7 +270,7 @@ final class WorkerRun {
     }
 
     boolean hasAttempts() {
-        return !attempts.isEmpty();
+        return !attempts.isEmpty() || !storing.isEmpty();
     }
 
     private boolean hasTaskOfStage(int stage) {

@@ -14,7 +14,13 @@ public sealed interface Report {
     /** @param results of the worker's own attempts, and of those of which it has a durable copy */
     record Holding(String run, long shapeId, List<Result> results, List<Active> active, Order.@Nullable Tally tally) {}
 
-    record Active(long attempt, int stage, int task, boolean started) {}
+    /** @param storing if only its files are left */
+    record Active(
+            long attempt,
+            int stage,
+            int task,
+            boolean started,
+            @Nullable Storing storing) {}
 
     record Heartbeat(List<String> runs) implements Report {}
 
@@ -29,6 +35,13 @@ public sealed interface Report {
 
     /** The attempt has its input and a slot. */
     record Started(String run, long attempt, long inputBytes) implements InRun {}
+
+    /**
+     * The attempt has left its slot, and is making its files durable.
+     *
+     * @param blocks its result without the files, if its blocks may be read already
+     */
+    record Storing(String run, long attempt, @Nullable Result blocks) implements InRun {}
 
     /** @param replica the worker that synced its durable blocks */
     record Finished(String run, Result result, @Nullable String replica) implements InRun {}

@@ -20,6 +20,10 @@ public record Result(
         long[] seen,
         long remoteBytes,
         boolean whole) {
+    public Result with(TaskReport whole) {
+        return new Result(attempt, stage, task, millis, whole, made, seen, remoteBytes, this.whole);
+    }
+
     /** One place's share of a sum in which order does not matter, but swapping two places' values does. */
     public static long term(int place, long value) {
         return mix(value + mix(place + 1L));

@@ -15,6 +15,9 @@ final class Attempt {
 
     State state = State.WAITING;
     long startedMillis = -1;
+    /** When it left its slot to store its files. */
+    long storingMillis = -1;
+
     long endedMillis = -1;
     long inputBytes;
     boolean copy;
@@ -43,7 +46,20 @@ final class Attempt {
     }
 
     long workedMillis(long now) {
-        return startedMillis < 0 ? 0 : Math.max(0, (endedMillis < 0 ? now : endedMillis) - startedMillis);
+        return startedMillis < 0 ? 0 : Math.max(0, leftSlotMillis(now) - startedMillis);
+    }
+
+    long leftSlotMillis(long now) {
+        return isStoring() ? storingMillis : endedMillis < 0 ? now : endedMillis;
+    }
+
+    boolean isStoring() {
+        return storingMillis >= 0;
+    }
+
+    /** Whether it counts against its worker's slots while it is live. */
+    boolean takesSlot() {
+        return !blocked && !isStoring();
     }
 
     AttemptView view() {
@@ -53,6 +69,7 @@ final class Attempt {
                 member.info.id(),
                 assignedMillis,
                 startedMillis,
+                storingMillis,
                 endedMillis,
                 state,
                 copy,

@@ -3,6 +3,7 @@ package reckon.schedule;
 /**
  * One bar of a run's timeline. Times are those given to the scheduler, and -1 for what has not happened.
  *
+ * @param storingMillis when it left its slot to store its files
  * @param copy whether it was started beside a slow attempt
  * @param note why it failed, or was lost or moved
  */
@@ -12,6 +13,7 @@ public record AttemptView(
         String worker,
         long assignedMillis,
         long startedMillis,
+        long storingMillis,
         long endedMillis,
         State state,
         boolean copy,

@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import reckon.protocol.Result;
@@ -27,6 +28,14 @@ final class Digests {
             if (stage.item != null && stage.item.digest() != of(stage)) {
                 return Optional.of("The output of " + stage + " is not the one that was agreed");
             }
+            for (Task task : stage.tasks) {
+                if (!Arrays.equals(
+                        resultOf(task).made(),
+                        Objects.requireNonNull(task.finished).made())) {
+                    return Optional.of(
+                            "Two attempts of " + task + " gave different rows; one wrote the files and one the blocks");
+                }
+            }
             for (int input = 0; input < stage.shape.inputs().size(); input++) {
                 int edge = stage.shape.inputs().get(input);
                 StageState producers = run.producerOf(edge);
@@ -34,8 +43,9 @@ final class Digests {
                 boolean forward = run.edge(edge).spread() == Spread.FORWARD;
                 long sum = sum(producers, output);
                 for (Task task : stage.tasks) {
-                    if (resultOf(task).seen()[input]
-                            != (forward ? term(producers.tasks.get(task.index), output) : sum)) {
+                    long expected = forward ? term(producers.tasks.get(task.index), output) : sum;
+                    if (resultOf(task).seen()[input] != expected
+                            || Objects.requireNonNull(task.finished).seen()[input] != expected) {
                         return Optional.of("Two attempts of a task of " + producers + " gave different rows, and "
                                 + task + " read the one that was not accepted");
                     }

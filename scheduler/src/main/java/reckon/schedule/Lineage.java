@@ -123,6 +123,7 @@ final class Lineage {
         if (task.stage.choice && task.stage.item == null) {
             // Nothing has read it, so another attempt can still take its place.
             task.result = null;
+            task.finished = null;
             task.stage.finished--;
             task.stage.inputRows -= result.report().inputRows();
             result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] -= sent.bytes());
@@ -167,6 +168,11 @@ final class Lineage {
         task.urgent = false;
         lostChoices.remove(task);
         List.copyOf(task.live).forEach(other -> run.cancel(other, State.OVERTAKEN, "another attempt was first"));
+        announce(task);
+    }
+
+    /** Tells those that wait for the task's blocks. */
+    void announce(Task task) {
         List<Task.Waiter> waiters = List.copyOf(task.waiters);
         task.waiters.clear();
         for (Task.Waiter waiter : waiters) {

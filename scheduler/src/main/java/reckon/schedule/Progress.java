@@ -2,6 +2,7 @@ package reckon.schedule;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import reckon.plan.Edge;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport;
@@ -47,7 +48,7 @@ final class Progress {
                 stage.tasks.forEach(lineage::consider);
             }
         }
-        if (run.stages.stream().allMatch(StageState::isReadable)) {
+        if (run.stages.stream().allMatch(stage -> stage.isReadable() && stage.storing == 0)) {
             finish();
         } else {
             release();
@@ -64,7 +65,7 @@ final class Progress {
         if (run.stop()) {
             List<TaskReport> reports = run.stages.stream()
                     .flatMap(stage -> stage.tasks.stream())
-                    .map(task -> Digests.resultOf(task).report())
+                    .map(task -> Objects.requireNonNull(task.finished).report())
                     .toList();
             run.effects.finished(run.request.runId(), run.request.execution(), reports, RunSummary.figures(run));
         }

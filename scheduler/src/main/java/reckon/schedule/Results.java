@@ -24,13 +24,15 @@ final class Results {
     void accept(Member member, Result result, @Nullable Member replica, boolean fresh) {
         Task task = run.task(result.stage(), result.task());
         Long chosen = task.stage.chosenAttempt(task.index);
-        boolean isFirst = task.result == null && (chosen == null || chosen == result.attempt());
+        boolean isFirst = task.finished == null && (chosen == null || chosen == result.attempt());
         record(member, task, result, isFirst);
         if (isFirst) {
-            task.result = result;
-            task.stage.finished++;
-            task.stage.inputRows += result.report().inputRows();
-            result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
+            if (task.result == null) {
+                count(task, result);
+            } else {
+                task.stage.storing--;
+            }
+            task.finished = result;
         }
         boolean holds = task.result != null && lineage.addHolder(task, member, result);
         if (task.result != null && replica != null) {
@@ -42,6 +44,28 @@ final class Results {
         } else {
             lineage.consider(task);
         }
+    }
+
+    /** The blocks of an attempt count before its files are durable. Its task stays wanted until they are. */
+    void storing(Attempt attempt, @Nullable Result blocks) {
+        start(attempt);
+        run.setStoring(attempt);
+        Task task = attempt.task;
+        if (blocks != null && task.finished == null) {
+            if (task.result == null) {
+                count(task, blocks);
+                task.stage.storing++;
+            }
+            lineage.addHolder(task, attempt.member, blocks);
+            lineage.announce(task);
+        }
+    }
+
+    private void count(Task task, Result result) {
+        task.result = result;
+        task.stage.finished++;
+        task.stage.inputRows += result.report().inputRows();
+        result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
     }
 
     private void record(Member member, Task task, Result result, boolean isFirst) {
@@ -59,7 +83,7 @@ final class Results {
         }
         attempt.state = state;
         attempt.endedMillis = run.now;
-        attempt.startedMillis = run.now - result.millis();
+        attempt.startedMillis = attempt.leftSlotMillis(run.now) - result.millis();
         run.shuffledBytes += state == State.OVERTAKEN ? 0 : result.remoteBytes();
     }
 
@@ -75,6 +99,9 @@ final class Results {
         for (Report.Active attempt : active) {
             attempts.add(attempt.attempt());
             adopt(member, attempt);
+            if (attempt.storing() != null && attempt.storing().blocks() != null) {
+                listed.add(run.task(attempt.stage(), attempt.task()));
+            }
         }
         lineage.dropHolder(
                 member,
@@ -106,6 +133,9 @@ final class Results {
             lineage.consider(task);
         } else {
             placement.unqueue(task);
+            if (active.storing() != null) {
+                storing(attempt, active.storing().blocks());
+            }
         }
     }
 

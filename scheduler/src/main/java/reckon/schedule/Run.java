@@ -145,7 +145,7 @@ final class Run {
         live.add(attempt);
         attempt.task.live.add(attempt);
         share(attempt.member).live.add(attempt);
-        members.addLoad(attempt.member, 1, now);
+        members.addLoad(attempt.member, attempt.takesSlot() ? 1 : 0, now);
     }
 
     void close(Attempt attempt, State state, String note) {
@@ -156,7 +156,7 @@ final class Run {
         live.remove(attempt);
         attempt.task.live.remove(attempt);
         share(attempt.member).live.remove(attempt);
-        members.addLoad(attempt.member, -1, now);
+        members.addLoad(attempt.member, attempt.takesSlot() ? -1 : 0, now);
     }
 
     void cancel(Attempt attempt, State state, String note) {
@@ -164,8 +164,16 @@ final class Run {
         members.send(attempt.member, new Order.Cancel(name, attempt.id));
     }
 
+    void setStoring(Attempt attempt) {
+        setBlocked(attempt, false);
+        if (!attempt.isStoring()) {
+            attempt.storingMillis = now;
+            members.addLoad(attempt.member, -1, now);
+        }
+    }
+
     void setBlocked(Attempt attempt, boolean blocked) {
-        if (attempt.blocked != blocked) {
+        if (attempt.blocked != blocked && !attempt.isStoring()) {
             attempt.blocked = blocked;
             members.addLoad(attempt.member, blocked ? -1 : 1, now);
         }

@@ -113,6 +113,7 @@ final class RunDriver {
                     attempt.inputBytes = started.inputBytes();
                     results.start(attempt);
                 });
+            case Report.Storing storing -> ifLive(storing.attempt(), attempt -> storing(attempt, storing));
             case Report.Failed failed -> ifLive(failed.attempt(), attempt -> faults.failed(attempt, failed));
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
             case Report.Unheard unheard ->
@@ -124,6 +125,14 @@ final class RunDriver {
         Attempt attempt = run.attempts.get(id);
         if (attempt != null && attempt.isLive()) {
             action.accept(attempt);
+        }
+    }
+
+    private void storing(Attempt attempt, Report.Storing storing) {
+        movedMillis = run.now;
+        results.storing(attempt, storing.blocks());
+        if (!takingOver && attempt.task.stage.isComplete()) {
+            progress.advance();
         }
     }
 
@@ -179,7 +188,7 @@ final class RunDriver {
     private void failAtStandstill() {
         if (run.live.stream().anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING)
                 || run.members.load()
-                        > run.live.stream().filter(attempt -> !attempt.blocked).count()) {
+                        > run.live.stream().filter(Attempt::takesSlot).count()) {
             movedMillis = run.now;
         } else if (run.now - movedMillis > STANDSTILL_MILLIS) {
             faults.giveUp("Nothing ran for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor());

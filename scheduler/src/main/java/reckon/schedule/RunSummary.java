@@ -26,9 +26,9 @@ final class RunSummary {
                         stage.id,
                         stage.stage.name(),
                         stage.tasks.size(),
-                        stage.finished,
+                        stage.finished - stage.storing,
                         running[stage.id],
-                        stage.wanted - (stage.tasks.size() - stage.finished)))
+                        stage.redoing()))
                 .toList();
         return new RunView(all == 0 ? 1 : Math.min(1, done / all), waitingFor, stages, figures(run));
     }
@@ -36,7 +36,7 @@ final class RunSummary {
     /** What holds up a run that has workers for its tasks. */
     static String waitingFor(Run run) {
         for (StageState stage : run.stages) {
-            int redoing = stage.wanted - (stage.tasks.size() - stage.finished);
+            int redoing = stage.redoing();
             if (redoing > 0) {
                 return redoing + " tasks of " + stage + " whose output was lost";
             }
@@ -47,7 +47,10 @@ final class RunSummary {
                 .map(stage -> stage.isComplete()
                         ? "agreement on " + stage
                         : stage.wanted + " of " + stage.tasks.size() + " tasks of " + stage + whereLast(stage))
-                .orElse("publication");
+                .orElse(
+                        run.stages.stream().anyMatch(stage -> stage.storing > 0)
+                                ? "the warehouse to take the last files"
+                                : "publication");
     }
 
     private static String whereLast(StageState stage) {

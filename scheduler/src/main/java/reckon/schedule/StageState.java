@@ -32,7 +32,15 @@ final class StageState {
     @Nullable
     RoundItem item;
 
+    /** The tasks that have a result. */
     int finished;
+
+    /** Those of them whose files are not durable yet. */
+    int storing;
+
+    /** The longest that an attempt has taken to make its files durable. */
+    long slowestStoreMillis;
+
     int wanted;
 
     /** Of the finished tasks. */
@@ -52,6 +60,11 @@ final class StageState {
 
     boolean isComplete() {
         return finished == tasks.size();
+    }
+
+    /** Finished tasks whose output was lost and is needed. */
+    int redoing() {
+        return wanted - (tasks.size() - finished) - storing;
     }
 
     boolean isReadable() {

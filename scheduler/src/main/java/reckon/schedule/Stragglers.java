@@ -53,6 +53,7 @@ final class Stragglers {
     void observe(Attempt attempt, long millis) {
         StageState stage = attempt.task.stage;
         rate(attempt, millis);
+        stage.slowestStoreMillis = Math.max(stage.slowestStoreMillis, run.now - attempt.leftSlotMillis(run.now));
         // A slow worker's times would hide the next straggler.
         if (!attempt.member.isSlow() || stage.timed == 0) {
             stage.timed++;
@@ -63,7 +64,7 @@ final class Stragglers {
             lostShare += OUTCOME_WEIGHT * ((attempt.copy ? 0 : 1) - lostShare);
         }
         for (Attempt other : attempt.task.live) {
-            if (other.assignedMillis < attempt.assignedMillis && !other.blocked) {
+            if (other.assignedMillis < attempt.assignedMillis && other.takesSlot()) {
                 rate(other, run.now - (other.state == State.RUNNING ? other.startedMillis : other.assignedMillis));
             }
         }
@@ -122,6 +123,9 @@ final class Stragglers {
         if (attempt.task.live.size() >= MOST_LIVE_ATTEMPTS || attempt.blocked) {
             return false;
         }
+        if (attempt.isStoring()) {
+            return isLateToStore(attempt);
+        }
         StageState stage = attempt.task.stage;
         // A stall passes, and is as likely to hit the copy.
         long stallMillis = run.members.areCrowded() ? run.members.commonStallMillis() : 0;
@@ -146,6 +150,18 @@ final class Stragglers {
         boolean copyWouldWin = attempt.member.slowness * expected - elapsed > copyMillis + LEAST_GAIN_MILLIS;
         return copyWouldWin
                 || elapsed > LATE_FACTOR * expected + LATE_MARGIN_MILLIS + doubtMillis + attempt.task.pullMillis;
+    }
+
+    /** While many are storing, the store is the limit, and a copy would only add to its queue. */
+    private boolean isLateToStore(Attempt attempt) {
+        StageState stage = attempt.task.stage;
+        boolean isAmongLast =
+                stage.timed > 0 && stage.wanted <= Math.max(1, (1 - MOST_OF_A_STAGE) * stage.tasks.size());
+        double usualMillis = (double) stage.slowestStoreMillis + stage.expectedMillis(attempt.inputBytes);
+        return run.now - attempt.storingMillis
+                > (isAmongLast
+                        ? LATE_FACTOR * usualMillis + LATE_MARGIN_MILLIS
+                        : UNMEASURED_FACTOR * usualMillis + UNMEASURED_MARGIN_MILLIS);
     }
 
     /**

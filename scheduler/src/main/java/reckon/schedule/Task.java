@@ -18,9 +18,13 @@ final class Task {
     /** The machines that have all of its input files; null if it can run anywhere. */
     final @Nullable List<String> machines;
 
-    /** That of the first attempt to finish. Later attempts only make the same blocks again. */
+    /** That of the first attempt whose blocks counted. Later attempts only make the same blocks again. */
     @Nullable
     Result result;
+
+    /** That of the first attempt to finish, whose files are durable and are the ones to publish. */
+    @Nullable
+    Result finished;
 
     final List<Holder> holders = new ArrayList<>(2);
     /** Holders that lacked a block. Their inventories still list the attempt, which must not stop its rerun. */

@@ -67,7 +67,9 @@ final class Thefts {
         double beforeMillis = (backlog.sizeAt(member) + more - 1) * eachMillis;
         for (Attempt attempt : run.share(member).live) {
             double millis = member.slowness * attempt.task.stage.expectedMillis(attempt.inputBytes);
-            beforeMillis += Math.max(millis - attempt.workedMillis(run.now), LEAST_SHARE_LEFT * millis);
+            beforeMillis += attempt.isStoring()
+                    ? 0
+                    : Math.max(millis - attempt.workedMillis(run.now), LEAST_SHARE_LEFT * millis);
         }
         return beforeMillis / member.info.slots() + eachMillis;
     }

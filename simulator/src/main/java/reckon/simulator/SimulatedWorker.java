@@ -120,11 +120,16 @@ final class SimulatedWorker extends Node implements WorkerEffects {
             TaskReport report = run.tasks.execute(job, run.lastNumber(job.run()), store::put);
             long doneMicros = machine.disk.pass(store.takeDiskBytes(), events.micros());
             long rows = run.tasks.writtenRows(job.stage());
-            long storedMicros = rows == 0 ? 0 : simulation.warehouse.pass(rows, events.micros());
-            proceed(job, Math.max(doneMicros, storedMicros), () -> {
-                core.finished(job, report, (events.micros() - startMicros) / 1000, events.millis());
+            proceed(job, doneMicros, () -> {
+                long millis = (events.micros() - startMicros) / 1000;
                 simulation.workedSeconds += (events.micros() - startMicros) / 1e6;
-                simulation.onFinish.accept(this, job);
+                if (rows > 0) {
+                    core.computed(job, report.withFiles(List.of()), millis, events.millis());
+                }
+                proceed(job, rows == 0 ? 0 : simulation.warehouse.pass(rows, events.micros()), () -> {
+                    core.finished(job, report, millis, events.millis());
+                    simulation.onFinish.accept(this, job);
+                });
             });
         });
     }

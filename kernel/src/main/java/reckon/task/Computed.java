@@ -1,0 +1,30 @@
+package reckon.task;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.plan.TaskReport;
+import reckon.warehouse.Staging;
+
+/**
+ * An attempt that has sent its blocks and written its files, and needs no slot any more. The files are not yet durable.
+ *
+ * @param report without the files
+ */
+public record Computed(TaskReport report, List<Written> files) implements AutoCloseable {
+    public record Written(Staging.File file, long rows) {}
+
+    /** Syncs or uploads the files, and returns the whole report. It blocks, and any thread may call it. */
+    public TaskReport store() {
+        try (this) {
+            List<TaskReport.OutputFile> stored = new ArrayList<>();
+            files.forEach(written -> stored.add(written.file().finish(written.rows())));
+            return report.withFiles(stored);
+        }
+    }
+
+    /** Deletes the files that were not stored. */
+    @Override
+    public void close() {
+        files.forEach(written -> written.file().close());
+    }
+}
