@@ -20,12 +20,43 @@ final class PageReader {
     }
 
     Batch read() {
+        int rows = readRows();
+        return new Batch(rows, readAll(rows));
+    }
+
+    Batch read(int[] positions) {
+        int rows = readRows();
+        Vector[] vectors = new Vector[readCount()];
+        boolean[] wanted = new boolean[vectors.length];
+        for (int position : positions) {
+            wanted[position] = true;
+        }
+        for (int i = 0; i < vectors.length; i++) {
+            if (!wanted[i] && page[at] == Pages.LONGS) {
+                at++;
+                skipNumbers(rows);
+            } else {
+                vectors[i] = readVector(rows);
+            }
+        }
+        return Batches.pick(new Batch(rows, Arrays.asList(vectors)), positions);
+    }
+
+    private int readRows() {
         int version = readCount();
         if (version != Pages.VERSION) {
             throw new IllegalArgumentException("A page has version " + version + ", not " + Pages.VERSION);
         }
-        int rows = readCount();
-        return new Batch(rows, readAll(rows));
+        return readCount();
+    }
+
+    private void skipNumbers(int count) {
+        int bits = readCount();
+        readUnsigned();
+        if (bits > 0) {
+            readUnsigned();
+            at += (int) (((long) bits * count + 7) >>> 3);
+        }
     }
 
     private List<Vector> readAll(int rows) {

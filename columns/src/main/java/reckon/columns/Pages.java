@@ -38,6 +38,11 @@ public final class Pages {
         return writer.page(0);
     }
 
+    /** The columns at these positions. */
+    public static Batch decode(byte[] page, int[] positions) {
+        return new PageReader(page).read(positions);
+    }
+
     public static Batch decode(byte[] page) {
         return new PageReader(page).read();
     }

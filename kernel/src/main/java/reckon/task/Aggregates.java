@@ -14,7 +14,7 @@ import reckon.plan.Rel;
  */
 record Aggregates(Task task, Operators operators, SqlOperators sql) {
     /** While a table doubles, the old one and the new one exist at once. */
-    private static final int GROWTH = 3;
+    static final int GROWTH = 3;
 
     /** What a row can add to each column of the table, apart from its strings. */
     private static final int CELL_BYTES = 24;
@@ -24,10 +24,18 @@ record Aggregates(Task task, Operators operators, SqlOperators sql) {
                 .flatMap(call -> call.arguments().stream())
                 .flatMap(argument -> argument.reads().stream())
                 .toList();
+        Task.Resumed resumed = task.resume(rel.input()).orElse(null);
+        if (resumed != null && resumed.folded() instanceof Folded.Groups(Aggregation aggregation)) {
+            return run(rel, aggregation, resumed.rest(), rel.input().columns(), wanted);
+        }
         List<Column> layout = Layouts.union(rel.keys(), arguments);
-        BatchStream rows = operators.open(rel.input(), layout);
-        Aggregation aggregation = new Aggregation(rel, layout);
+        return run(rel, new Aggregation(rel, layout), operators.open(rel.input(), layout), layout, wanted);
+    }
+
+    private BatchStream run(
+            Rel.Aggregate rel, Aggregation aggregation, BatchStream rows, List<Column> layout, List<Column> wanted) {
         MemoryBudget.Share share = task.budget().share();
+        share.occupy(aggregation.sizeInBytes());
         BatchStream results =
                 Streams.pick(Streams.atEnd(Streams.lazy(aggregation::finish), share::release), rel.columns(), wanted);
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {

@@ -39,13 +39,29 @@ record Blocking(
     /** So that each part's pieces are worth a write. */
     private static final int SPLIT_BATCH_ROWS = 1 << 14;
 
-    BatchStream run(BatchStream rows) {
-        return run(rows, keys.isEmpty() ? 0 : SPLITS);
+    BatchStream run(Operators below) {
+        Rel input = rel.inputs().getFirst();
+        int splits = keys.isEmpty() ? 0 : SPLITS;
+        Task.Resumed resumed = task.resume(input).orElse(null);
+        if (resumed == null) {
+            return run(operators.get(), below.open(input), splits);
+        }
+        return switch (resumed.folded()) {
+            case Folded.Winners winners -> run(winners.dedup(), resumed.rest(), splits);
+            case Folded.Unsorted unsorted -> run(unsorted.window(), resumed.rest(), splits);
+            case Folded.Ranked ranked -> {
+                MemoryBudget.Share share = task.budget().share();
+                share.occupy(ranked.bytes());
+                yield Filters.apply(filters, Streams.atEnd(ranked.rows(), share::release), rel.columns(), wanted);
+            }
+            case Folded.Groups _, Folded.Unindexed _, Folded.Indexed _ ->
+                throw new IllegalStateException("Another operator's rows were folded for " + rel);
+        };
     }
 
-    private BatchStream run(BatchStream rows, int splitsLeft) {
-        BlockingOperator operator = operators.get();
+    private BatchStream run(BlockingOperator operator, BatchStream rows, int splitsLeft) {
         MemoryBudget.Share share = task.budget().share();
+        share.occupy(operator.neededBytes());
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
             operator.add(batch);
             if (!share.demand(operator.neededBytes())) {
@@ -90,8 +106,8 @@ record Blocking(
                 batch -> scatter(batch, Hashes.ofRows(canonical.of(batch)), splitsLeft, parts));
         long allRows = parts.stream().mapToLong(HeldRows::rows).sum();
         return Streams.concatenate(parts.stream()
-                .<Supplier<BatchStream>>map(part ->
-                        () -> run(task.whileWanted(part.take()), part.rows() > allRows / 2 ? 0 : splitsLeft - 1))
+                .<Supplier<BatchStream>>map(part -> () -> run(
+                        operators.get(), task.whileWanted(part.take()), part.rows() > allRows / 2 ? 0 : splitsLeft - 1))
                 .toList());
     }
 

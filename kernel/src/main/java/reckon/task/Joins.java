@@ -3,6 +3,7 @@ package reckon.task;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
@@ -50,7 +51,7 @@ final class Joins {
         List<Column> leftLayout = Layouts.only(join.left().columns(), Layouts.union(wanted, leftKeys));
         List<Column> rightLayout = Layouts.only(join.right().columns(), Layouts.union(wanted, rightKeys));
 
-        Build build = new Build(rightKeys, rightLayout, operators.open(join.right(), rightLayout));
+        Build build = build(join, rightLayout);
         Sharing sharing = task.sharing();
         Optional<JoinTable> table = sharing.findOrBuild(
                 sharing.key(JoinTable.class, join.right(), rightKeys, rightLayout), build, JoinTable::sizeInBytes);
@@ -64,11 +65,23 @@ final class Joins {
         Rel narrow = new Rel.Join(
                 join.kind(),
                 new Rel.Values(leftLayout, List.of()),
-                new Rel.Values(rightLayout, List.of()),
+                new Rel.Values(build.layout, List.of()),
                 join.keys(),
                 join.condition(),
                 join.mark());
         return sql.runAlone(narrow, List.of(operators.open(join.left(), leftLayout), build.allRows()), wanted);
+    }
+
+    private Build build(Rel.Join join, List<Column> layout) {
+        Task.Resumed resumed = task.resume(join.right()).orElse(null);
+        if (resumed == null) {
+            return new Build(join.rightKeys(), layout, new BatchBuffer(), operators.open(join.right(), layout));
+        }
+        BatchBuffer rows =
+                resumed.folded() instanceof Folded.Unindexed unindexed ? unindexed.rows() : new BatchBuffer();
+        Build build = new Build(join.rightKeys(), join.right().columns(), rows, resumed.rest());
+        build.ready = resumed.folded() instanceof Folded.Indexed(JoinTable table) ? table : null;
+        return build;
     }
 
     /** Reads the right side into a table, if it fits. */
@@ -77,9 +90,12 @@ final class Joins {
         private final List<Column> keys;
         private final List<Column> layout;
         private final BatchStream unread;
-        private final BatchBuffer buffer = new BatchBuffer();
+        private final BatchBuffer buffer;
+        private @Nullable JoinTable ready;
 
-        Build(List<Column> keys, List<Column> layout, BatchStream rows) {
+        /** @param buffer the rows that have been read already */
+        Build(List<Column> keys, List<Column> layout, BatchBuffer buffer, BatchStream rows) {
+            this.buffer = buffer;
             this.keys = keys;
             this.layout = layout;
             this.unread = rows;
@@ -87,6 +103,10 @@ final class Joins {
 
         @Override
         public Optional<JoinTable> get() {
+            if (ready != null) {
+                share.occupy(ready.sizeInBytes());
+                return Optional.of(ready);
+            }
             for (Batch batch = unread.next(); batch != null; batch = unread.next()) {
                 buffer.add(batch);
                 if (!share.demand(buffer.bytes() + DenseKeys.BYTES_PER_ROW * buffer.rows())) {

@@ -3,11 +3,15 @@ package reckon.task;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Fold;
 import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskPorts;
@@ -23,6 +27,7 @@ public final class Kernel implements AutoCloseable {
     private final Path scratch;
     private final MemorySplit memory;
     private final BroadcastCache broadcasts;
+    private final FoldRoom folds;
     private final List<Slot> slots = new ArrayList<>();
     private final Deque<Slot> idle = new ConcurrentLinkedDeque<>();
     private final ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor(
@@ -37,6 +42,7 @@ public final class Kernel implements AutoCloseable {
     public Kernel(Path scratch, int slots, MemorySplit memory) {
         this.scratch = scratch;
         this.memory = memory;
+        this.folds = new FoldRoom(memory.operatorBytesPerSlot() * slots);
         this.broadcasts = new BroadcastCache(memory.broadcastBytes());
         for (int i = 0; i < slots; i++) {
             this.slots.add(new Slot(scratch.resolve("slot-" + i), memory.duckBytesPerSlot()));
@@ -63,10 +69,22 @@ public final class Kernel implements AutoCloseable {
         }
         try {
             Attempt identity = new Attempt(plan, run, plan.stages().get(stage), task, attempt, ports);
-            return StepRunner.run(identity, slot, new MemoryBudget(memory.operatorBytesPerSlot()), broadcasts);
+            return StepRunner.run(
+                    identity, slot, new MemoryBudget(memory.operatorBytesPerSlot(), folds::charge), broadcasts);
         } finally {
             idle.addFirst(slot);
         }
+    }
+
+    /**
+     * Folds whole blocks into an operator of a task that has not begun, on the calling thread. It takes no slot.
+     *
+     * @param state from the call before, or null
+     * @param pages by edge
+     * @param last whether the operator then has all of its blocks
+     */
+    public Fold.Outcome fold(Fold fold, Fold.@Nullable State state, IntFunction<Iterator<byte[]>> pages, boolean last) {
+        return folds.fold(fold, state, pages, last);
     }
 
     /** Drops what is cached for a run. */

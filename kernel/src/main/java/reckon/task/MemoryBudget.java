@@ -2,11 +2,13 @@ package reckon.task;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The heap that one task may fill with rows and operator state. It owns the rows that the task holds. */
 final class MemoryBudget implements AutoCloseable {
     private final long limitBytes;
     private final List<HeldRows> held = new ArrayList<>();
+    private final LongConsumer charge;
     private long usedBytes;
 
     /** One user's part of the budget. */
@@ -19,6 +21,7 @@ final class MemoryBudget implements AutoCloseable {
                 return false;
             }
             usedBytes += newBytes - bytes;
+            charge.accept(newBytes - bytes);
             bytes = newBytes;
             return true;
         }
@@ -29,6 +32,13 @@ final class MemoryBudget implements AutoCloseable {
                 held.get(i).spill();
             }
             return resize(newBytes);
+        }
+
+        /** For memory that is in use already: it takes what it can get. */
+        void occupy(long newBytes) {
+            if (!demand(newBytes)) {
+                resize(availableBytes());
+            }
         }
 
         /** The most that it could have now. */
@@ -45,7 +55,9 @@ final class MemoryBudget implements AutoCloseable {
         }
     }
 
-    MemoryBudget(long limitBytes) {
+    /** @param charge learns of every change in its use */
+    MemoryBudget(long limitBytes, LongConsumer charge) {
+        this.charge = charge;
         this.limitBytes = limitBytes;
     }
 
@@ -65,6 +77,11 @@ final class MemoryBudget implements AutoCloseable {
 
     @Override
     public void close() {
-        held.forEach(HeldRows::close);
+        try {
+            held.forEach(HeldRows::close);
+        } finally {
+            charge.accept(-usedBytes);
+            usedBytes = 0;
+        }
     }
 }

@@ -1,13 +1,11 @@
 package reckon.task;
 
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
-import reckon.columns.Pages;
 import reckon.columns.RowFilter;
 import reckon.operators.AssignRange;
 import reckon.operators.Dedup;
@@ -21,9 +19,6 @@ import reckon.plan.Rel;
 
 /** Turns a tree of operators into a stream, choosing for each between Java and {@link SqlOperators}. */
 final class Operators {
-    /** Pages from many producers can be tiny, and every operator has a cost for each batch. */
-    private static final int RECEIVED_BATCH_ROWS = 2048;
-
     private final Task task;
     private final Attempt attempt;
     private final SqlOperators sql;
@@ -63,8 +58,7 @@ final class Operators {
             case Rel.Union r -> union(r, wanted);
             case Rel.Join r -> joins.open(r, wanted);
             case Rel.Dedup r -> dedup(r, List.of(), wanted);
-            case Rel.Window r ->
-                new Blocking(task, sql, r, r.keys(), () -> new Window(r), List.of(), wanted).run(open(r.input()));
+            case Rel.Window r -> new Blocking(task, sql, r, r.keys(), () -> new Window(r), List.of(), wanted).run(this);
             case Rel.Numbering r -> Streams.pick(number(r), r.columns(), wanted);
             case Rel.AssignRange r ->
                 Streams.pick(Streams.map(open(r.input()), new AssignRange(r, cutsOf(r))::apply), r.columns(), wanted);
@@ -83,7 +77,7 @@ final class Operators {
     }
 
     BatchStream dedup(Rel.Dedup rel, List<RowFilter> filters, List<Column> wanted) {
-        return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted).run(open(rel.input()));
+        return new Blocking(task, sql, rel, rel.keys(), () -> new Dedup(rel), filters, wanted).run(this);
     }
 
     /** Deriving them can take as long as a small task, so a worker does it once. */
@@ -98,9 +92,8 @@ final class Operators {
     }
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
-        Iterator<byte[]> pages = attempt.ports().receive(receive.edge());
-        BatchStream batches = task.whileWanted(() -> pages.hasNext() ? Pages.decode(pages.next()) : null);
-        return Batches.coalesce(Streams.pick(batches, receive.columns(), wanted), RECEIVED_BATCH_ROWS);
+        int[] positions = Batches.positions(wanted, receive.columns());
+        return task.whileWanted(Folded.rowsOf(attempt.ports().receive(receive.edge()), positions));
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {

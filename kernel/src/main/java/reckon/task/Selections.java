@@ -96,10 +96,7 @@ record Selections(Task task, Operators operators) {
                 .orElseThrow();
         if (!sharing.cache().canKeep(sieve.sizeInBytes())) {
             // It cannot spill, and a smaller one would pass other rows than another attempt's. So all else makes room.
-            MemoryBudget.Share share = task.budget().share();
-            if (!share.demand(sieve.sizeInBytes())) {
-                share.resize(share.availableBytes());
-            }
+            task.budget().share().occupy(sieve.sizeInBytes());
         }
         return sieve;
     }

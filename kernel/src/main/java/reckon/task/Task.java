@@ -5,10 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.input.Scanner;
 import reckon.operators.Numbering;
+import reckon.plan.Fold;
+import reckon.plan.Rel;
+import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 
 /** The state of a running attempt, which all of its operators share. Closing it frees what they still hold. */
@@ -51,6 +55,31 @@ final class Task implements AutoCloseable {
 
     Steps steps() {
         return steps;
+    }
+
+    /** @param rest the rows that the operator has not had yet, with all columns of its input */
+    record Resumed(Folded folded, BatchStream rest) {}
+
+    /** The operator that reads this input, if it was folded ahead and is not lost. Only the first call finds it. */
+    Optional<Resumed> resume(Rel input) {
+        Map<Integer, TaskPorts.Ahead> ahead = attempt.ports().folded();
+        List<Fold> folds = ahead.isEmpty() ? List.of() : Fold.of(attempt.stage());
+        return ahead.entrySet().stream()
+                .filter(entry -> isSame(folds.get(entry.getKey()).input(), input))
+                .findFirst()
+                .flatMap(entry -> Optional.ofNullable(
+                                ((FoldRoom.Held) entry.getValue().state()).take())
+                        .map(folded -> new Resumed(
+                                folded,
+                                whileWanted(Folded.rowsOf(
+                                        folds.get(entry.getKey()),
+                                        entry.getValue().rest())))));
+    }
+
+    /** Two operators may have equal inputs. */
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSame(Rel one, Rel other) {
+        return one == other;
     }
 
     HeldRows hold() {

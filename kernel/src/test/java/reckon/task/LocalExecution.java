@@ -5,7 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +17,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import reckon.plan.Fold;
 import reckon.plan.RunSettings;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
+import reckon.plan.TaskPorts;
 import reckon.plan.TaskReport;
 
 /**
@@ -94,10 +99,73 @@ public final class LocalExecution implements AutoCloseable {
     private FinishedTask runTask(StagePlan plan, RunSettings settings, Stage stage, int task, MemoryExchange exchange) {
         long startNanos = System.nanoTime();
         TaskReport report = kernel.run(
-                        plan, settings, stage.id(), task, stage.id() + "-" + task, exchange.ports(task, () -> false))
+                        plan,
+                        settings,
+                        stage.id(),
+                        task,
+                        stage.id() + "-" + task,
+                        foldedAhead(stage, task, exchange.ports(task, () -> false)))
                 .store();
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         return new FinishedTask(stage.id(), task, report, receivedRows(exchange, stage, task), seconds);
+    }
+
+    /** Tasks take turns to find none, some or all of their pages folded, or a state that has been lost. */
+    private TaskPorts foldedAhead(Stage stage, int task, TaskPorts ports) {
+        Map<Integer, TaskPorts.Ahead> ahead = new TreeMap<>();
+        List<Fold> folds = Fold.of(stage);
+        for (int index = 0; index < folds.size(); index++) {
+            int turn = (stage.id() + task + index) % 4;
+            Fold fold = folds.get(index);
+            if (turn > 0
+                    && kernel.fold(fold, null, edge -> pages(ports, edge, 0), false)
+                            instanceof Fold.Outcome.Took some) {
+                Fold.State state = some.state();
+                boolean all = turn == 2
+                        && kernel.fold(fold, state, edge -> pages(ports, edge, 1), true) instanceof Fold.Outcome.Took;
+                ahead.put(
+                        index,
+                        new TaskPorts.Ahead(state, edge -> all ? Collections.emptyIterator() : pages(ports, edge, 1)));
+                if (turn == 3 && task % 2 == 0) {
+                    state.drop();
+                }
+            }
+        }
+        return new FoldedPorts(ports, ahead);
+    }
+
+    /** Every second page, from the last to the first. */
+    private static Iterator<byte[]> pages(TaskPorts ports, int edge, int half) {
+        List<byte[]> all = new ArrayList<>();
+        ports.receive(edge).forEachRemaining(all::add);
+        return IntStream.range(0, all.size())
+                .filter(page -> page % 2 == half)
+                .mapToObj(all::get)
+                .toList()
+                .reversed()
+                .iterator();
+    }
+
+    private record FoldedPorts(TaskPorts ports, Map<Integer, Ahead> folded) implements TaskPorts {
+        @Override
+        public Iterator<byte[]> receive(int edge) {
+            return ports.receive(edge);
+        }
+
+        @Override
+        public long receivedBytes(int edge) {
+            return ports.receivedBytes(edge);
+        }
+
+        @Override
+        public void send(int edge, int partition, byte[] page, int rows) {
+            ports.send(edge, partition, page, rows);
+        }
+
+        @Override
+        public boolean isCancelled() {
+            return false;
+        }
     }
 
     private static long receivedRows(MemoryExchange exchange, Stage stage, int task) {

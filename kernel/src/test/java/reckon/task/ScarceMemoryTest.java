@@ -24,7 +24,7 @@ class ScarceMemoryTest {
 
     @Test
     void spilledRowsAreReadByColumn(@TempDir Path folder) {
-        try (HeldRows held = new HeldRows(new MemoryBudget(0).share(), () -> folder)) {
+        try (HeldRows held = new HeldRows(new MemoryBudget(0, _ -> {}).share(), () -> folder)) {
             held.add(new Batch(
                     2,
                     List.of(

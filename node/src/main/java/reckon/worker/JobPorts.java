@@ -1,6 +1,8 @@
 package reckon.worker;
 
 import java.util.Iterator;
+import java.util.Map;
+import java.util.TreeMap;
 import reckon.exchange.Job;
 import reckon.plan.TaskPorts;
 
@@ -14,6 +16,20 @@ record JobPorts(Job job, PageStore store) implements TaskPorts {
     @Override
     public Iterator<byte[]> receive(int edge) {
         return job.pages(edge).stream().map(store::read).iterator();
+    }
+
+    @Override
+    public Map<Integer, Ahead> folded() {
+        Map<Integer, Ahead> ahead = new TreeMap<>();
+        job.folded()
+                .forEach((fold, state) -> ahead.put(
+                        fold,
+                        new Ahead(
+                                state,
+                                edge -> job.unfolded(fold, edge).stream()
+                                        .map(store::read)
+                                        .iterator())));
+        return ahead;
     }
 
     @Override

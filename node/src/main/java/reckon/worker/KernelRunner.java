@@ -1,6 +1,10 @@
 package reckon.worker;
 
+import java.util.Iterator;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import reckon.input.InputRoots;
+import reckon.plan.Fold;
 import reckon.plan.Stage;
 import reckon.plan.TaskPorts;
 import reckon.protocol.Work;
@@ -38,6 +42,12 @@ final class KernelRunner implements TaskRunner {
                                         .map(split ->
                                                 source.files().get(split.file()).path())
                                         .toList()));
+    }
+
+    @Override
+    public Fold.Outcome fold(Fold fold, Fold.@Nullable State state, IntFunction<Iterator<byte[]>> pages, boolean last) {
+        warmUp.stop();
+        return kernel.fold(fold, state, pages, last);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package reckon.worker;
 
+import java.util.Iterator;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Fold;
 import reckon.plan.TaskPorts;
 import reckon.protocol.Work;
 import reckon.task.Computed;
@@ -7,6 +11,12 @@ import reckon.task.Computed;
 /** What executes a worker's tasks. Any thread may call it. */
 interface TaskRunner extends AutoCloseable {
     Computed run(Work work, int stage, int task, String attempt, TaskPorts ports);
+
+    /** As {@link reckon.task.Kernel#fold}. */
+    default Fold.Outcome fold(
+            Fold fold, Fold.@Nullable State state, IntFunction<Iterator<byte[]>> pages, boolean last) {
+        return new Fold.Outcome.Lost();
+    }
 
     /** Drops what is cached for a run. */
     void forget(String runId);

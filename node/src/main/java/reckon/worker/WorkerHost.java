@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
@@ -27,6 +28,7 @@ import reckon.net.Seal;
 import reckon.net.Transport;
 import reckon.peers.Identity;
 import reckon.peers.Role;
+import reckon.plan.Fold;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
@@ -55,6 +57,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService chores = threads("chores", 2);
     private final ExecutorService taskThreads;
     private final ExecutorService uploads;
+    private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final WorkerNode.Handler handler;
     private final TaskRunner runner;
@@ -71,6 +74,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         this.handler = messaging.handler();
         this.runner = runner;
         taskThreads = threads("task", settings.slots());
+        foldThreads = threads("fold", settings.slots());
         uploads = threads("upload", WorkerCore.STORING_A_SLOT * settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
@@ -232,6 +236,22 @@ final class WorkerHost implements WorkerEffects, Receiver {
         }));
     }
 
+    @Override
+    public void fold(FoldStep step) {
+        CompletableFuture<Work> work = Objects.requireNonNull(works.get(step.run()));
+        var _ = work.thenApplyAsync(
+                        known -> runner.fold(
+                                Fold.of(known.plan().stages().get(step.stage())).get(step.fold()),
+                                step.state(),
+                                edge -> step.pages(edge).stream()
+                                        .map(store::read)
+                                        .iterator(),
+                                step.isLast()),
+                        foldThreads)
+                .exceptionally(_ -> new Fold.Outcome.Lost())
+                .thenAccept(outcome -> onCore(now -> core.folded(step, outcome, now)));
+    }
+
     private void store(Job job, Computed computed, long millis) {
         if (job.isCancelled()) {
             computed.close();
@@ -294,7 +314,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
         onCore(_ -> core.close());
         coreThread.shutdown();
         transport.close();
-        List.of(sender, chores, taskThreads, uploads).forEach(ExecutorService::shutdown);
+        List.of(sender, chores, taskThreads, foldThreads, uploads).forEach(ExecutorService::shutdown);
         try {
             return taskThreads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS)
                     && uploads.awaitTermination(STOP_SECONDS, TimeUnit.SECONDS);

@@ -22,11 +22,16 @@ public record Assignment(Column column, Expr value) {
     public static Map<Column, Column> renames(List<Assignment> assignments) {
         Map<Column, Column> names = new LinkedHashMap<>();
         for (Assignment assignment : assignments) {
-            if (assignment.value instanceof Expr.Ref ref && ref.type().equals(assignment.column.type())) {
-                names.putIfAbsent(ref.column(), assignment.column);
+            if (assignment.isRename()) {
+                names.putIfAbsent(assignment.value.reads().getFirst(), assignment.column);
             }
         }
         return names;
+    }
+
+    /** Whether it passes a column on as it is. Under another type it is a cast, and would hash differently. */
+    public boolean isRename() {
+        return value instanceof Expr.Ref ref && ref.type().equals(column.type());
     }
 
     public boolean isKept() {

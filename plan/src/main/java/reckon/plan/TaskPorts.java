@@ -1,6 +1,8 @@
 package reckon.plan;
 
 import java.util.Iterator;
+import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * How a running task meets the exchange. A page is an encoded batch that the exchange never looks into, and nobody
@@ -12,6 +14,14 @@ public interface TaskPorts {
 
     /** The size of all those pages. */
     long receivedBytes(int edge);
+
+    /** @param rest by edge, the pages that are not in the state */
+    record Ahead(Fold.State state, IntFunction<Iterator<byte[]>> rest) {}
+
+    /** What was folded for this attempt before it began, by the place of the fold in {@link Fold#of}. */
+    default Map<Integer, Ahead> folded() {
+        return Map.of();
+    }
 
     /** Adds a page to this attempt's block for a partition. */
     void send(int edge, int partition, byte[] page, int rows);

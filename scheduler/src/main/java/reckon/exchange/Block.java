@@ -1,6 +1,7 @@
 package reckon.exchange;
 
 import java.util.List;
+import java.util.stream.Stream;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Piece;
 import reckon.protocol.Result;
@@ -37,6 +38,10 @@ final class Block {
         }
         this.bytes = size;
         this.checksum = sum;
+    }
+
+    static List<Page> pagesOf(Stream<Block> blocks) {
+        return blocks.flatMap(block -> block.pages.stream()).toList();
     }
 
     Piece piece(Errand errand, int firstPage, int pageCount) {

@@ -6,6 +6,7 @@ import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Purpose;
 import reckon.protocol.RelayTree;
 import reckon.protocol.Result;
+import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.RunShape.Peer;
 import reckon.protocol.Topology;
 
@@ -71,8 +72,11 @@ final class Broadcasts {
         }
     }
 
-    private static RelayTree treeOf(List<Peer> members, Block block) {
-        return new RelayTree(members, Math.floorMod(Result.term(block.edge, block.producer), members.size()));
+    /** Large blocks have a tree each, which spreads the sending. Collected ones share theirs, and so their messages. */
+    private RelayTree treeOf(List<Peer> members, Block block) {
+        EdgeShape edge = run.edge(block.edge);
+        long tree = edge.collected() ? Result.term(edge.producer(), 0) : Result.term(block.edge, block.producer);
+        return new RelayTree(members, Math.floorMod(tree, members.size()));
     }
 
     private boolean isFlat() {

@@ -32,7 +32,11 @@ final class Inbox {
 
     private final Map<String, Long> pieceMillis = new HashMap<>();
 
-    Inbox(RunContext run) {
+    private final BiConsumer<Block, Slot> onEntry;
+
+    /** @param onEntry learns of each block that is the first of its producer in its slot */
+    Inbox(RunContext run, BiConsumer<Block, Slot> onEntry) {
+        this.onEntry = onEntry;
         this.run = run;
     }
 
@@ -66,6 +70,7 @@ final class Inbox {
         Slot slot = slot(block.edge, block.partition);
         if (slot.offer(block)) {
             slot.arrivalMillis = run.now();
+            onEntry.accept(block, slot);
             if (slot.isComplete()) {
                 List.copyOf(slot.readers).forEach(Gathering::checkComplete);
             }

@@ -1,10 +1,14 @@
 package reckon.exchange;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import reckon.plan.Fold;
 import reckon.plan.TaskReport;
 import reckon.protocol.Order;
 import reckon.protocol.Result;
@@ -24,6 +28,8 @@ public final class Job {
     private final RunShape shape;
     private final Map<Integer, List<Block>> inputs;
     private final Map<Integer, Draft[]> drafts = new HashMap<>();
+    private final Map<Integer, Fold.State> states = new TreeMap<>();
+    private final Map<Integer, Set<Block>> foldedBlocks = new HashMap<>();
     private volatile boolean cancelled;
 
     /** @param inputs retained for it, by edge and producer */
@@ -54,7 +60,32 @@ public final class Job {
 
     /** In the order of their producers. */
     public List<Page> pages(int edge) {
-        return blocks(edge).stream().flatMap(block -> block.pages.stream()).toList();
+        return Block.pagesOf(blocks(edge).stream());
+    }
+
+    /** What was folded for it before it began, by the fold's place in its stage. */
+    public Map<Integer, Fold.State> folded() {
+        return Collections.unmodifiableMap(states);
+    }
+
+    /** The pages that are not in a fold's state. */
+    public List<Page> unfolded(int fold, int edge) {
+        Set<Block> folded = foldedBlocks.getOrDefault(fold, Set.of());
+        return Block.pagesOf(blocks(edge).stream().filter(block -> !folded.contains(block)));
+    }
+
+    /** Takes the state over, unless a block in it has since been replaced by another of the same producer. */
+    boolean takeFolded(int fold, Fold.State state, Set<Block> blocks) {
+        if (inputs.values().stream()
+                        .flatMap(List::stream)
+                        .filter(blocks::contains)
+                        .count()
+                < blocks.size()) {
+            return false;
+        }
+        states.put(fold, state);
+        foldedBlocks.put(fold, blocks);
+        return true;
     }
 
     public long bytes(int edge) {
@@ -139,6 +170,7 @@ public final class Job {
 
     /** Lets go of its input, and of output that was not completed. */
     void close() {
+        states.values().forEach(Fold.State::drop);
         inputs.values().forEach(blocks -> blocks.forEach(Block::release));
         for (Draft[] partitions : drafts.values()) {
             for (Draft draft : partitions) {

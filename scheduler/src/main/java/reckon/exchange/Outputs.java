@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,29 @@ final class Outputs {
     /** The output of an attempt, which is empty if none of it is here yet. */
     Output of(long attempt) {
         return byAttempt.computeIfAbsent(attempt, _ -> new Output(run.shape()));
+    }
+
+    /** Puts an attempt's forward blocks into the inbox, where they can be folded. */
+    void forward(int stage, Output output) {
+        for (int id : run.shape().stages().get(stage).outputs()) {
+            if (run.edge(id).spread() == Spread.FORWARD && !run.edge(id).choice()) {
+                output.blocks(id).forEach(inbox::offer);
+            }
+        }
+    }
+
+    /** Sends collected blocks again whose collector is another than before, since the earlier one may not have passed them on. */
+    void collectAnew(IntPredicate hasMoved) {
+        for (Output output : byAttempt.values()) {
+            Result result = output.result;
+            for (int id : result == null
+                    ? List.<Integer>of()
+                    : run.shape().stages().get(result.stage()).outputs()) {
+                if (run.edge(id).collected() && !routes.isRead(id) && hasMoved.test(id)) {
+                    output.blocks(id).forEach(block -> broadcast(run.edge(id), block, false));
+                }
+            }
+        }
     }
 
     /** Pushes what is left of an attempt's output. */
@@ -77,6 +101,11 @@ final class Outputs {
     }
 
     private void broadcast(EdgeShape edge, Block block, boolean byRelay) {
+        if (edge.collected()) {
+            String collector = run.collectorOf(block.edge);
+            routes.deliver(collector, block, routes.relaysPulls(collector), () -> {});
+            return;
+        }
         if (run.shape().reachesEveryone(edge)) {
             broadcasts.begin(block);
             return;

@@ -19,6 +19,8 @@ final class RunContext {
     /** What a worker may need for a message to each of its peers, when all send at once. */
     private static final long MILLIS_A_PEER = 1;
 
+    private static final int TASKS_A_SLOT_OF_LONG_STAGE = 5;
+
     final String name;
     final Session session;
     final WorkerEffects effects;
@@ -81,6 +83,20 @@ final class RunContext {
 
     List<String> neighbours() {
         return new Neighbours(shape.roster(), shape.topology(), grid).of(self);
+    }
+
+    /** The edges of one stage share a collector, so that their blocks share messages. */
+    String collectorOf(int id) {
+        EdgeShape edge = edge(id);
+        return homes.current(
+                edge.producer(),
+                edge.producer() % shape.stages().get(edge.producer()).tasks());
+    }
+
+    /** Whether the stage has several tasks for each slot of the cluster, were all workers like this one. */
+    boolean isLong(int stage) {
+        return shape.stages().get(stage).tasks()
+                >= TASKS_A_SLOT_OF_LONG_STAGE * shape.roster().size() * session.worker.slots();
     }
 
     Grid grid() {

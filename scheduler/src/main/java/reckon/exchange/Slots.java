@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -7,7 +8,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** The jobs of all runs that wait for a slot or have one. */
+/**
+ * The jobs of all runs that wait for a slot or have one. Blocks are folded in free slots, and beside the jobs of a stage
+ * with so many tasks that a worker which falls behind is just given fewer. Any other job is one that others wait for.
+ */
 final class Slots {
     private final int count;
     private final WorkerEffects effects;
@@ -43,12 +47,25 @@ final class Slots {
         return Objects.requireNonNull((executing.containsKey(job) ? executing : storing).remove(job));
     }
 
-    void fill() {
+    /** Starts what jobs it can, and then folds. */
+    void fill(Collection<WorkerRun> runs) {
         while (executing.size() < count && storing.size() < count * WorkerCore.STORING_A_SLOT && !ready.isEmpty()) {
-            Map.Entry<Job, WorkerRun> next = ready.pollFirstEntry();
-            executing.put(next.getKey(), next.getValue());
-            effects.execute(next.getKey());
-            next.getValue().started(next.getKey());
+            Job job = ready.firstKey();
+            WorkerRun run = ready.firstEntry().getValue();
+            if (run.folding.holdsUp(job)) {
+                return;
+            }
+            ready.remove(job);
+            executing.put(job, run);
+            run.folding.handOver(job);
+            effects.execute(job);
+            run.started(job);
         }
+        int most = count
+                - (int) executing.entrySet().stream()
+                        .filter(entry ->
+                                !entry.getValue().context.isLong(entry.getKey().stage()))
+                        .count();
+        runs.forEach(run -> run.folding.start(most));
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
@@ -73,7 +74,7 @@ public final class WorkerCore {
             case Message.Relay relay -> relay(relay);
             case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
         }
-        slots.fill();
+        slots.fill(runs.values());
     }
 
     /** In place of {@link #receive}, for blocks whose pages could not be stored. */
@@ -91,7 +92,7 @@ public final class WorkerCore {
     public void computed(Job job, TaskReport withoutFiles, long taskMillis, long nowMillis) {
         session.setClock(nowMillis);
         slots.vacated(job).computed(job, withoutFiles, taskMillis);
-        slots.fill();
+        slots.fill(runs.values());
     }
 
     public void finished(Job job, TaskReport report, long taskMillis, long nowMillis) {
@@ -105,6 +106,13 @@ public final class WorkerCore {
         session.setClock(nowMillis);
         WorkerRun run = slots.returned(job);
         run.failed(job, kind, cause);
+        returnedTo(run);
+    }
+
+    public void folded(FoldStep step, Fold.Outcome outcome, long nowMillis) {
+        session.setClock(nowMillis);
+        WorkerRun run = step.owner;
+        run.folding.ended(step, outcome);
         returnedTo(run);
     }
 
@@ -133,7 +141,7 @@ public final class WorkerCore {
                 session.report(new Report.NeedPlan(name));
             }
         });
-        slots.fill();
+        slots.fill(runs.values());
     }
 
     /** Cancels every job and frees every page. */
@@ -216,7 +224,7 @@ public final class WorkerCore {
         if (!runs.containsKey(run.context.name) && !run.hasAttempts()) {
             effects.end(run.context.name);
         }
-        slots.fill();
+        slots.fill(runs.values());
     }
 
     private void receiveFromPeer(PeerMessage message, List<Page> pages) {

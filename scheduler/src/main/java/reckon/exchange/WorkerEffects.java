@@ -21,6 +21,9 @@ public interface WorkerEffects {
     /** To be answered with {@link WorkerCore#finished} or {@link WorkerCore#failed}, even if it is cancelled. */
     void execute(Job job);
 
+    /** Beside the slots' jobs. To be answered with {@link WorkerCore#folded}. */
+    void fold(FoldStep step);
+
     /** Puts pages on the disk for good, and answers with {@link WorkerCore#synced}. */
     void sync(String run, long attempt, List<Page> pages);
 

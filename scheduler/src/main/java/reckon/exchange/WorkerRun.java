@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
@@ -21,6 +22,8 @@ final class WorkerRun {
 
     final RunContext context;
     private final Slots slots;
+    final Folding folding;
+    private final Collector collector;
     private final Inbox inbox;
     private final Outbox outbox;
     private final Routes routes;
@@ -37,23 +40,35 @@ final class WorkerRun {
     WorkerRun(RunContext context, Slots slots) {
         this.context = context;
         this.slots = slots;
-        inbox = new Inbox(context);
+        folding = new Folding(this);
+        inbox = new Inbox(context, this::entered);
         outbox = new Outbox(context);
         routes = new Routes(context, inbox, outbox);
         transit = new Transit(context, routes, this::hasTaskOfStage);
         broadcasts = new Broadcasts(context, inbox, outbox);
+        collector = new Collector(context, broadcasts, routes::isRead);
         outputs = new Outputs(context, inbox, routes, broadcasts);
         replication = new Replication(context, outbox, outputs);
         pushes = new HeldPushes(context, outputs, routes, this::hasTaskOfStage);
+    }
+
+    private void entered(Block block, Slot slot) {
+        folding.arrived(block, slot);
+        collector.take(block, slot);
     }
 
     void obey(Order.InRun order) {
         switch (order) {
             case Order.SendShape _ -> context.session.report(new Report.Shape(context.name, context.shape()));
             case Order.Avoid avoid -> {
+                List<String> collectors = IntStream.range(
+                                0, context.shape().edges().size())
+                        .mapToObj(context::collectorOf)
+                        .toList();
                 List<String> added = context.avoid(avoid.addresses());
                 added.forEach(outbox::drop);
                 routes.avoid(added);
+                outputs.collectAnew(edge -> !collectors.get(edge).equals(context.collectorOf(edge)));
                 eachNeed(need -> need.avoid(added));
                 replication.tick();
             }
@@ -74,6 +89,7 @@ final class WorkerRun {
             case Order.Release release ->
                 release.edges().forEach(edge -> {
                     routes.markRead(edge);
+                    folding.forget(edge);
                     inbox.release(edge);
                     outputs.release(edge);
                 });
@@ -161,6 +177,7 @@ final class WorkerRun {
         if (output != null) {
             outputs.add(job.attempt(), output);
             if (job.assign.push()) {
+                outputs.forward(job.stage(), output);
                 pushes.add(Objects.requireNonNull(output.result));
             }
         }
@@ -185,6 +202,7 @@ final class WorkerRun {
         }
         close(attempt, false);
         if (wasDamaged) {
+            job.assign.inputs().forEach(input -> folding.forget(input.edge()));
             eachNeed(Need::askAgain);
         }
     }
@@ -232,6 +250,7 @@ final class WorkerRun {
 
     void tick() {
         pushes.pushIfDue();
+        collector.tick();
         outbox.tick();
         eachNeed(Need::tick);
         replication.tick();
@@ -262,6 +281,8 @@ final class WorkerRun {
     void end() {
         List.copyOf(attempts.keySet()).forEach(this::cancel);
         storing.keySet().forEach(this::cancel);
+        folding.clear();
+        collector.close();
         transit.clear();
         routes.close();
         outbox.close();
@@ -270,7 +291,7 @@ final class WorkerRun {
     }
 
     boolean hasAttempts() {
-        return !attempts.isEmpty() || !storing.isEmpty();
+        return !attempts.isEmpty() || !storing.isEmpty() || folding.isBusy();
     }
 
     private boolean hasTaskOfStage(int stage) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import reckon.plan.Edge;
+import reckon.plan.Fold;
+import reckon.plan.Lists;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 
@@ -15,10 +17,19 @@ import reckon.plan.StagePlan;
  */
 public record RunShape(
         String run, long id, List<Peer> roster, List<StageShape> stages, List<EdgeShape> edges, Topology topology) {
+    /** As estimated. The collector and each relay send it all to several workers, one after another. */
+    private static final long MOST_COLLECTED_BYTES = 8 << 20;
+
+    /** A larger block is worth messages of its own. */
+    private static final int MOST_COLLECTED_BLOCK_BYTES = 32 << 10;
+
     public record Peer(String address, String machine) {}
 
-    /** @param homeOffset the place in the roster of the home of task 0 */
-    public record StageShape(int tasks, List<Integer> inputs, List<Integer> outputs, int homeOffset) {}
+    /**
+     * @param homeOffset the place in the roster of the home of task 0
+     * @param folds the edges of each of its {@link Fold}s */
+    public record StageShape(
+            int tasks, List<Integer> inputs, List<Integer> outputs, int homeOffset, List<List<Integer>> folds) {}
 
     public enum Spread {
         PARTITIONED,
@@ -26,9 +37,18 @@ public record RunShape(
         BROADCAST
     }
 
-    /** @param choice its producer's attempts can differ, so blocks move only when the leader names the attempt */
+    /**
+     * @param choice its producer's attempts can differ, so blocks move only when the leader names the attempt
+     * @param collected it is a broadcast of many small blocks, which one worker collects and sends on together
+     */
     public record EdgeShape(
-            int producer, List<Integer> consumers, int partitions, Spread spread, Edge.Mode mode, boolean choice) {
+            int producer,
+            List<Integer> consumers,
+            int partitions,
+            Spread spread,
+            Edge.Mode mode,
+            boolean choice,
+            boolean collected) {
         public int partitionOf(int consumerTask) {
             return spread == Spread.BROADCAST ? 0 : consumerTask;
         }
@@ -45,8 +65,9 @@ public record RunShape(
 
     public static RunShape of(String run, long id, List<Peer> roster, StagePlan plan, Topology topology) {
         List<List<Integer>> inputs = plan.stages().stream().map(Stage::receives).toList();
-        List<EdgeShape> edges =
-                plan.edges().stream().map(edge -> shapeOf(edge, plan, inputs)).toList();
+        List<EdgeShape> edges = plan.edges().stream()
+                .map(edge -> shapeOf(edge, plan, inputs, roster.size()))
+                .toList();
         int[] families = families(inputs.size(), edges);
         List<StageShape> stages = new ArrayList<>();
         int nextOffset = 0;
@@ -58,12 +79,13 @@ public record RunShape(
             int family = families[stage.id()];
             int offset = family == stage.id() ? nextOffset : stages.get(family).homeOffset();
             nextOffset += family == stage.id() ? stage.tasks() : 0;
-            stages.add(new StageShape(stage.tasks(), inputs.get(stage.id()), outputs, offset));
+            stages.add(new StageShape(
+                    stage.tasks(), inputs.get(stage.id()), outputs, offset, Lists.map(Fold.of(stage), Fold::edges)));
         }
         return new RunShape(run, id, roster, stages, edges, topology.resolve(roster));
     }
 
-    private static EdgeShape shapeOf(Edge edge, StagePlan plan, List<List<Integer>> inputs) {
+    private static EdgeShape shapeOf(Edge edge, StagePlan plan, List<List<Integer>> inputs, int workers) {
         List<Integer> consumers = IntStream.range(0, inputs.size())
                 .filter(stage -> inputs.get(stage).contains(edge.id()))
                 .boxed()
@@ -76,7 +98,15 @@ public record RunShape(
         boolean choice = plan.makesChoice(edge.producer());
         // A choice cannot be computed again, so it is durable whatever the plan says.
         Edge.Mode mode = choice ? Edge.Mode.DURABLE : edge.mode();
-        return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice);
+        int readers = consumers.stream()
+                .mapToInt(stage -> plan.stages().get(stage).tasks())
+                .sum();
+        int producers = plan.stages().get(edge.producer()).tasks();
+        boolean collected = spread == Spread.BROADCAST
+                && !choice
+                && Math.min(workers, Math.min(producers, readers)) > RelayTree.FAN_OUT
+                && edge.bytes() <= Math.min(MOST_COLLECTED_BYTES, (long) producers * MOST_COLLECTED_BLOCK_BYTES);
+        return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice, collected);
     }
 
     /** For each stage, the first stage of those that must share homes because they share partitions. */
@@ -113,6 +143,6 @@ public record RunShape(
         int readers = edge.consumers().stream()
                 .mapToInt(stage -> stages.get(stage).tasks())
                 .sum();
-        return edge.spread() == Spread.BROADCAST && 2 * readers >= roster.size();
+        return edge.collected() || (edge.spread() == Spread.BROADCAST && 2 * readers >= roster.size());
     }
 }

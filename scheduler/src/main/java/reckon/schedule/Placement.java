@@ -26,6 +26,9 @@ final class Placement {
     /** It counts from the last block that came, and all readers below a relay that hears nothing wait so long. */
     private static final long LONGEST_RELAY_MILLIS = 2_000;
 
+    /** No reader gets any collected block before the collector has all, and each would pull from every producer. */
+    private static final int COLLECT_MILLIS = 500;
+
     private static final long LONGEST_CROWDED_RELAY_MILLIS = 10_000;
 
     private static final long MACHINE_WAIT_MILLIS = 15_000;
@@ -242,7 +245,9 @@ final class Placement {
                     ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND
                     : 0;
             long mostMillis = run.members.areCrowded() ? LONGEST_CROWDED_RELAY_MILLIS : LONGEST_RELAY_MILLIS;
-            return new Order.Input(edgeId, pushPatienceMillis(edgeId) + (int) Math.min(relayMillis, mostMillis), null);
+            int collectMillis = edge.collected() ? COLLECT_MILLIS : 0;
+            return new Order.Input(
+                    edgeId, pushPatienceMillis(edgeId) + collectMillis + (int) Math.min(relayMillis, mostMillis), null);
         }
         if (isHome) {
             return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);

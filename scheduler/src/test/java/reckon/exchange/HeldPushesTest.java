@@ -25,8 +25,10 @@ class HeldPushesTest implements WorkerEffects {
             "run",
             1,
             List.of(new Peer("self", "a"), new Peer("home", "b")),
-            List.of(new StageShape(3, List.of(), List.of(0), 0), new StageShape(2, List.of(0), List.of(), 0)),
-            List.of(new EdgeShape(0, List.of(1), 2, Spread.PARTITIONED, Edge.Mode.KEEP, false)),
+            List.of(
+                    new StageShape(3, List.of(), List.of(0), 0, List.of()),
+                    new StageShape(2, List.of(0), List.of(), 0, List.of())),
+            List.of(new EdgeShape(0, List.of(1), 2, Spread.PARTITIONED, Edge.Mode.KEEP, false, false)),
             Topology.FLAT);
 
     private final WorkerCore core =
@@ -113,6 +115,9 @@ class HeldPushesTest implements WorkerEffects {
     public void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages) {
         sent.add(blocks.pieces().stream().map(PeerMessage.Piece::producer).toList());
     }
+
+    @Override
+    public void fold(FoldStep step) {}
 
     @Override
     public void execute(Job job) {

@@ -35,15 +35,15 @@ class NeedTest implements WorkerEffects {
     }
 
     private Need needOfEveryWorker() {
-        var edge = new RunShape.EdgeShape(0, List.of(1), 1, RunShape.Spread.PARTITIONED, Edge.Mode.KEEP, false);
+        var edge = new RunShape.EdgeShape(0, List.of(1), 1, RunShape.Spread.PARTITIONED, Edge.Mode.KEEP, false, false);
         List<RunShape.Peer> roster = IntStream.range(0, WORKERS)
                 .mapToObj(number -> new RunShape.Peer("w" + number, "m" + number))
                 .toList();
         List<RunShape.StageShape> stages = List.of(
-                new RunShape.StageShape(WORKERS, List.of(), List.of(0), 0),
-                new RunShape.StageShape(1, List.of(0), List.of(), 0));
+                new RunShape.StageShape(WORKERS, List.of(), List.of(0), 0, List.of()),
+                new RunShape.StageShape(1, List.of(0), List.of(), 0, List.of()));
         var run = new RunContext(new RunShape("run", 1, roster, stages, List.of(edge), Topology.GRID), session, this);
-        var inbox = new Inbox(run);
+        var inbox = new Inbox(run, (_, _) -> {});
         var outbox = new Outbox(run);
         var routes = new Routes(run, inbox, outbox);
         var outputs = new Outputs(run, inbox, routes, new Broadcasts(run, inbox, outbox));
@@ -77,6 +77,9 @@ class NeedTest implements WorkerEffects {
 
     @Override
     public void begin(Order.Begin begin) {}
+
+    @Override
+    public void fold(FoldStep step) {}
 
     @Override
     public void execute(Job job) {}

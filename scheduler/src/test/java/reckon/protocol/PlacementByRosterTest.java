@@ -18,7 +18,12 @@ class PlacementByRosterTest {
                 .mapToObj(place -> new Peer("w" + place, "m" + place))
                 .toList();
         return new RunShape(
-                "run", 1, roster, List.of(new StageShape(tasks, List.of(), List.of(), 2)), List.of(), Topology.FLAT);
+                "run",
+                1,
+                roster,
+                List.of(new StageShape(tasks, List.of(), List.of(), 2, List.of())),
+                List.of(),
+                Topology.FLAT);
     }
 
     @Test

@@ -3,10 +3,12 @@ package reckon.simulator;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.exchange.WorkerEffects;
+import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport;
@@ -164,6 +166,11 @@ final class SimulatedWorker extends Node implements WorkerEffects {
             long next = Math.min(untilMicros, events.micros() + Events.micros(CANCEL_SECONDS));
             events.at(next, () -> handle(() -> proceed(job, untilMicros, then)));
         }
+    }
+
+    @Override
+    public void fold(FoldStep step) {
+        after(0, () -> core.folded(step, new Fold.Outcome.Lost(), events.millis()));
     }
 
     @Override

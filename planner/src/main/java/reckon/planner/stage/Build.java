@@ -20,16 +20,10 @@ final class Build {
         return new Rel.Project(input, Assignment.pairs(to, from));
     }
 
-    /** Whether it passes a column on as it is. Under another type it is a cast, and would hash differently. */
-    static boolean isRename(Assignment assignment) {
-        return assignment.value() instanceof Expr.Ref ref
-                && ref.type().equals(assignment.column().type());
-    }
-
     /** For each column that is passed on as it is, the column that it comes from. */
     static Map<Column, Column> sources(List<Assignment> assignments) {
         Map<Column, Column> sources = new HashMap<>();
-        Lists.filter(assignments, Build::isRename)
+        Lists.filter(assignments, Assignment::isRename)
                 .forEach(each -> sources.put(each.column(), each.value().reads().getFirst()));
         return sources;
     }

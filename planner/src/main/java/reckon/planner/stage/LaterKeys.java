@@ -61,7 +61,7 @@ final class LaterKeys {
         return nonEmpty(Lists.map(
                 later,
                 keys -> assignments.stream()
-                        .filter(assignment -> keys.contains(assignment.column()) && Build.isRename(assignment))
+                        .filter(assignment -> keys.contains(assignment.column()) && assignment.isRename())
                         .map(assignment -> assignment.value().reads().getFirst())
                         .toList()));
     }

@@ -91,7 +91,7 @@ record Layout(
 
     private static List<Column> copies(Rel.Project project, List<Column> key) {
         return project.assignments().stream()
-                .filter(assignment -> Build.isRename(assignment)
+                .filter(assignment -> assignment.isRename()
                         && key.containsAll(assignment.value().reads()))
                 .map(Assignment::column)
                 .toList();

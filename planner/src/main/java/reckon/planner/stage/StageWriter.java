@@ -182,7 +182,7 @@ final class StageWriter {
     private static Rel project(Rel.Project project) {
         Rel input = project.input();
         List<Assignment> assignments = project.assignments();
-        if (!assignments.stream().allMatch(Build::isRename)) {
+        if (!assignments.stream().allMatch(Assignment::isRename)) {
             return project;
         }
         List<Column> picked =
