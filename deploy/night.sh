@@ -6,7 +6,8 @@ usage() {
   cat >&2 <<'END'
 Usage: night.sh HOSTS INDEX STEP
 
-HOSTS is a file with one line a host: its name, then its roles (coordinator, worker, store).
+HOSTS is a file with one line a host: its name, then its roles (coordinator, worker, store, audit).
+Hosts with the role audit hold a second store, through which the shards of `expect` talk; without any, they use the first.
 INDEX is this host's line, counted from 0.
 
 Steps:
@@ -28,11 +29,13 @@ Settings, the same on every host:
   NIGHT_STATE_DIR       for the ledger and the store ($NIGHT_DIR/state)
   NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)
   NIGHT_EVENTS          60 million for each worker host
+  NIGHT_SEED            of the night's rows (1)
   NIGHT_COPIES          of each input file (3)
   NIGHT_WORKERS         processes on each worker host (1)
   NIGHT_SLOTS           of each worker (1)
   NIGHT_MEMORY          of each worker (3g)
   NIGHT_HARD            if set, event_type is left out of the first step's key
+  NIGHT_WAREHOUSE       its name in the bucket (warehouse); two releases that take turns need one each
   MINIO                 the store's program (minio)
 END
   exit 2
@@ -48,7 +51,7 @@ dir=${NIGHT_DIR:-/var/tmp/reckon-night}
 state=${NIGHT_STATE_DIR:-$dir/state}
 input=${NIGHT_INPUT:-$dir/input}
 credentials=${RECKON_CREDENTIALS:?name the folder that reckon credentials made}
-api_port=7400 worker_port=7410 store_port=9000 bucket=night
+api_port=7400 worker_port=7410 store_port=9000 audit_port=9100 bucket=night seed=${NIGHT_SEED:-1}
 
 with_role() { awk -v role="$1" '{ for (i = 2; i <= NF; i++) if ($i == role) print $1 }' "$hosts"; }
 joined() { local IFS=,; echo "$*"; }
@@ -57,17 +60,21 @@ host=$(awk -v line="$index" 'NR == line + 1 { print $1 }' "$hosts")
 mapfile -t coordinators < <(with_role coordinator)
 mapfile -t workers < <(with_role worker)
 mapfile -t stores < <(with_role store)
+mapfile -t audit_stores < <(with_role audit)
 [[ $host && ${#coordinators[@]} -gt 0 && ${#workers[@]} -gt 0 && ${#stores[@]} -gt 0 ]] || usage
 is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
 
 events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
 share=$(with_role worker | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }')
-warehouse=s3://$bucket/warehouse
-audit=s3://$bucket/audit/$events${NIGHT_HARD:+-hard}
+warehouse=s3://$bucket/${NIGHT_WAREHOUSE:-warehouse}
+audit=$bucket/audit/$events-$seed${NIGHT_HARD:+-hard}
 cluster=$(joined "${coordinators[@]/%/:$api_port}")
 members=$(for name in "${coordinators[@]}"; do echo "$name=$name:$api_port"; done | paste -sd,)
 gateways=("${stores[@]/#/http://}")
 gateways=("${gateways[@]/%/:$store_port}")
+audit_gateways=("${audit_stores[@]/#/http://}")
+audit_gateways=("${audit_gateways[@]/%/:$audit_port}")
+((${#audit_stores[@]} > 0)) || audit_gateways=("${gateways[@]}")
 token=$(<"$credentials/token")
 AWS_ENDPOINT_URL=$(joined "${gateways[@]}")
 export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$token
@@ -85,30 +92,42 @@ launch() {
 }
 
 generate() {
-  "$reckon" generate "$input" --events "$events" --share "$share" --copies "${NIGHT_COPIES:-3}"
+  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-3}"
   sync
 }
 
+# Its one small result is copied to where `check` reads the runs.
 expect() {
-  "$reckon" audit expect --input "$input" --events "$events" --share "$share" --store "$audit" --dir "$dir/audit" \
-    ${NIGHT_HARD:+--hard} "$@"
+  local result=$audit/expected-1.parquet
+  AWS_ENDPOINT_URL=$(joined "${audit_gateways[@]}") "$reckon" audit expect --input "$input" --events "$events" \
+    --seed "$seed" --share "$share" --store "s3://$audit" --dir "$dir/audit" ${NIGHT_HARD:+--hard} "$@"
+  if [[ $share == 0/* && ${#audit_stores[@]} -gt 0 ]]; then
+    s3 -f -o "$dir/expected.parquet" "${audit_gateways[0]}/$result"
+    s3 -f -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -T "$dir/expected.parquet" "${gateways[0]}/$result"
+  fi
 }
 
 check() {
-  "$reckon" audit check --share "$share" --store "$audit" --dir "$dir/audit" --warehouse "$warehouse" --key "$@"
+  "$reckon" audit check --share "$share" --store "s3://$audit" --dir "$dir/audit" --warehouse "$warehouse" --key "$@"
+}
+
+start_store() {
+  local name=$1 port=$2
+  shift 2
+  local drives=("${@/%/$state/$name}")
+  (($# > 1)) || drives=("$state/$name")
+  # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
+  (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=EC:2
+  # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
+  MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
+    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$token \
+    launch "$name" "${MINIO:-minio}" server --quiet --address "$host:$port" "${drives[@]}"
 }
 
 start() {
-  local number drives=("${gateways[@]/%/$state/store}")
-  ((${#stores[@]} > 1)) || drives=("$state/store")
-  # Two lost store hosts are survived. MinIO's default for nine is four, which sends 1.8 times the bytes, not 1.3.
-  ((${#stores[@]} < 4)) || export MINIO_STORAGE_CLASS_STANDARD=EC:2
-  if is store; then
-    # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
-    MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
-      MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$token \
-      launch store "${MINIO:-minio}" server --quiet --address "$host:$store_port" "${drives[@]}"
-  fi
+  local number
+  if is store; then start_store store "$store_port" "${gateways[@]}"; fi
+  if is audit; then start_store audit-store "$audit_port" "${audit_gateways[@]}"; fi
   if is coordinator; then
     launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
       --warehouse "$warehouse" --input-root "$input"
@@ -148,11 +167,16 @@ ask_leader() {
   return 1
 }
 
+s3() {
+  curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$token"
+}
+
 make_bucket() {
-  local status
-  status=$(curl -s --max-time 10 -o /dev/null -w '%{http_code}' -X PUT --aws-sigv4 aws:amz:us-east-1:s3 \
-    -K - "${gateways[0]}/$bucket" <<<"user = $AWS_ACCESS_KEY_ID:$token")
-  [[ $status == 200 || $status == 409 ]]
+  local gateway status
+  for gateway in "${gateways[0]}" "${audit_gateways[0]}"; do
+    status=$(s3 -o /dev/null -w '%{http_code}' -X PUT "$gateway/$bucket")
+    [[ $status == 200 || $status == 409 ]] || return 1
+  done
 }
 
 ready() {

@@ -7,7 +7,7 @@ def stage_row($attempts):
   .id as $stage
   | [$attempts[] | select(.stage == $stage and .started_millis >= 0)] as $started
   | [$started[] | select(.state | IN("finished", "redone"))] as $done
-  | ([$done[] | .ended_millis - .started_millis] | sort) as $millis
+  | ([$done[] | .left_slot_millis - .started_millis] | sort) as $millis
   | select($done != [])
   | ([.id, .tasks, ($started | length)]
      + ([([$started[].started_millis] | min), ([$done[].ended_millis] | max), ($millis | add),
@@ -19,7 +19,8 @@ def cpu_seconds:
    | "\(.id) \($now.cpu_seconds - .cpu_seconds | tenths)"] | sort | join(", ");
 
 ($timeline[] | (["stage", "tasks", "tries", "from", "to", "work", "median", "longest"] | row),
-  ([.attempts[] | {stage: .[0], started_millis: .[4], ended_millis: .[5], state: .[6]}] as $attempts
+  ([.attempts[] | {stage: .[0], started_millis: .[4], ended_millis: .[5], state: .[6],
+                    left_slot_millis: (if (.[9] // -1) < 0 then .[5] else .[9] end)}] as $attempts
    | .stages[] | stage_row($attempts))),
 "Coordinators' CPU seconds: \(cpu_seconds)",
 "\(.input_rows) rows, \(.shuffled_bytes / 1e9 | tenths) GB shuffled, \(.tasks) tasks, \(.attempts) attempts, "
