@@ -46,12 +46,15 @@ final class Results {
         }
     }
 
-    /** The blocks of an attempt count before its files are durable. Its task stays wanted until they are. */
+    /**
+     * The blocks of an attempt count before its files are durable. Its task stays wanted until they are. But a choice must
+     * be published from the attempt that was agreed, so it is not proposed while that may still fail.
+     */
     void storing(Attempt attempt, @Nullable Result blocks) {
         start(attempt);
         run.setStoring(attempt);
         Task task = attempt.task;
-        if (blocks != null && task.finished == null) {
+        if (blocks != null && !task.stage.choice) {
             if (task.result == null) {
                 count(task, blocks);
                 task.stage.storing++;

@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import reckon.ledger.Command;
 import reckon.ledger.Item;
 import reckon.ledger.LedgerView;
@@ -20,10 +22,15 @@ final class Promises {
     private final Simulation simulation;
     private final Map<String, String> publishedRuns = new HashMap<>();
     private final Map<String, List<Item>> agreedAtCommit = new HashMap<>();
+    private final Set<OutputFile> stored = new HashSet<>();
     private long lastNumber;
 
     Promises(Simulation simulation) {
         this.simulation = simulation;
+    }
+
+    void stored(List<OutputFile> files) {
+        stored.addAll(files);
     }
 
     void beforeApply(Command command, LedgerView ledger) {
@@ -51,6 +58,9 @@ final class Promises {
             throw new BrokenPromise("Key " + receipt.key() + " was published twice");
         }
         publishedRuns.put(receipt.runId(), receipt.key());
+        if (!stored.containsAll(publication.files())) {
+            throw new BrokenPromise("A published file was never stored");
+        }
         Submission submission = simulation.submissionOf(receipt.runId());
         checkOutput(submission.tasks, publication.files(), agreedAtCommit.getOrDefault(receipt.runId(), List.of()));
         if (submission.drawsNumbers) {

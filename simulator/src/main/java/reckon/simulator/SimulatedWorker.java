@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
@@ -29,6 +30,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     final String id;
     final SimulatedPage.Store store;
+    final SimulatedFolds folds = new SimulatedFolds();
     /** The runs that have begun here and not ended. */
     final List<String> runs = new ArrayList<>();
 
@@ -107,53 +109,71 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public void execute(Job job) {
         Submission run = simulation.submissionOf(RunRequest.runIdOf(job.run()));
-        ReckonException failure = failureOf(job, run.tasks);
+        TaskModel.Input input = run.tasks.input(job, SimulatedFolds.of(job));
+        ReckonException failure = failureOf(job, input);
         if (failure != null) {
             after(0.001, () -> core.failed(job, failure.kind(), failure.getMessage(), events.millis()));
             return;
         }
         long startMicros = events.micros();
-        double seconds = simulation.taskSeconds(run.tasks.plan.stages().get(job.stage())) * machine.slowness;
-
+        double seconds = simulation.taskSeconds(run.tasks.plan.stages().get(job.stage()))
+                * (1 - run.tasks.foldingShare(job.stage(), input.foldedBytes()));
+        simulation.foldedBytes += input.foldedBytes();
         after(0, () -> simulation.onStart.accept(this, job));
-        double untilServed = machine.processor.served(startMicros) + 1 + Events.micros(seconds);
-        runningTasks++;
-        compute(job, untilServed, () -> {
-            TaskReport report = run.tasks.execute(job, run.lastNumber(job.run()), store::put);
-            long doneMicros = machine.disk.pass(store.takeDiskBytes(), events.micros());
-            long rows = run.tasks.writtenRows(job.stage());
-            proceed(job, doneMicros, () -> {
-                long millis = (events.micros() - startMicros) / 1000;
-                simulation.workedSeconds += (events.micros() - startMicros) / 1e6;
-                if (rows > 0) {
-                    core.computed(job, report.withFiles(List.of()), millis, events.millis());
-                }
-                proceed(job, rows == 0 ? 0 : simulation.warehouse.pass(rows, events.micros()), () -> {
-                    core.finished(job, report, millis, events.millis());
-                    simulation.onFinish.accept(this, job);
-                });
-            });
-        });
+        compute(
+                seconds,
+                job::isCancelled,
+                () -> proceed(job, 0, () -> {
+                    TaskReport report = run.tasks.execute(job, input, run.lastNumber(job.run()), store::put);
+                    proceed(job, machine.disk.pass(store.takeDiskBytes(), events.micros()), () -> {
+                        long millis = (events.micros() - startMicros) / 1000;
+                        simulation.workedSeconds += (events.micros() - startMicros) / 1e6;
+                        if (run.tasks.writes(job.stage())) {
+                            core.computed(job, report.withFiles(List.of()), millis, events.millis());
+                            upload(job, run.tasks.writtenRows(job.stage()), () -> finish(job, report, millis));
+                        } else {
+                            finish(job, report, millis);
+                        }
+                    });
+                }));
     }
 
-    private @Nullable ReckonException failureOf(Job job, TaskModel tasks) {
-        for (int edge : tasks.inputs(job.stage())) {
-            if (!job.pages(edge).stream().allMatch(page -> ((SimulatedPage) page).read())) {
-                return new ReckonException(Kind.TRANSIENT, "A block's checksum does not match");
-            }
+    private void upload(Job job, long rows, Runnable stored) {
+        Upload upload = simulation.upload.apply(this, job);
+        long doneMicros = simulation.warehouse.pass(rows, events.micros()) + Events.micros(upload.seconds());
+        Runnable refused = () -> core.failed(job, Kind.TRANSIENT, "The store did not take a file", events.millis());
+        events.at(doneMicros, () -> handle(upload.fails() ? refused : stored));
+    }
+
+    private void finish(Job job, TaskReport report, long millis) {
+        simulation.promises.stored(report.files());
+        core.finished(job, report, millis, events.millis());
+        simulation.onFinish.accept(this, job);
+    }
+
+    private @Nullable ReckonException failureOf(Job job, TaskModel.Input input) {
+        if (!input.isSound()) {
+            return new ReckonException(Kind.TRANSIENT, "A block's checksum does not match");
         }
         return machine.diskFull ? new ReckonException(Kind.DISK_FULL, NO_SPACE) : simulation.taskFailure.apply(job);
     }
 
-    private void compute(Job job, double untilServed, Runnable then) {
+    /** Shares the processor until it has had so many seconds of it, or is cancelled. */
+    private void compute(double seconds, BooleanSupplier isCancelled, Runnable then) {
+        double untilServed = machine.processor.served(events.micros()) + 1 + Events.micros(seconds * machine.slowness);
+        runningTasks++;
+        computeUntil(untilServed, isCancelled, then);
+    }
+
+    private void computeUntil(double untilServed, BooleanSupplier isCancelled, Runnable then) {
         double leftMicros = untilServed - machine.processor.served(events.micros());
-        if (job.isCancelled() || leftMicros < 1) {
+        if (isCancelled.getAsBoolean() || leftMicros < 1) {
             runningTasks--;
-            proceed(job, 0, then);
+            then.run();
         } else {
             long stepMicros =
                     (long) Math.ceil(Math.min(leftMicros / machine.processor.taskSpeed(), CANCEL_SECONDS * 1e6));
-            events.at(events.micros() + stepMicros, () -> handle(() -> compute(job, untilServed, then)));
+            events.at(events.micros() + stepMicros, () -> handle(() -> computeUntil(untilServed, isCancelled, then)));
         }
     }
 
@@ -170,7 +190,19 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     public void fold(FoldStep step) {
-        after(0, () -> core.folded(step, new Fold.Outcome.Lost(), events.millis()));
+        TaskModel tasks = simulation.submissionOf(RunRequest.runIdOf(step.run())).tasks;
+        List<Page> pages = tasks.folds(step.stage()).get(step.fold()).stream()
+                .flatMap(edge -> step.pages(edge).stream())
+                .toList();
+        double seconds = simulation.meanSeconds(tasks.plan.stages().get(step.stage()))
+                * tasks.foldingShare(
+                        step.stage(), pages.stream().mapToLong(Page::bytes).sum());
+        after(
+                0,
+                () -> compute(seconds, () -> false, () -> {
+                    Fold.Outcome outcome = folds.fold(step, pages, simulation.foldFate.apply(this, step));
+                    core.folded(step, outcome, events.millis());
+                }));
     }
 
     @Override

@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import reckon.exchange.FoldStep;
 import reckon.exchange.Job;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
@@ -44,6 +46,8 @@ final class Simulation {
     BiConsumer<SimulatedWorker, Job> onStart = (_, _) -> {};
     BiConsumer<SimulatedWorker, Job> onFinish = (_, _) -> {};
     Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
+    BiFunction<SimulatedWorker, Job, Upload> upload = (_, _) -> Upload.PROMPT;
+    BiFunction<SimulatedWorker, FoldStep, SimulatedFolds.Fate> foldFate = (_, _) -> SimulatedFolds.Fate.ROOM;
     double rejectedShare;
     /** How often a client submits a failed key again. */
     int resubmissions;
@@ -56,6 +60,9 @@ final class Simulation {
     long schedulerNanos;
     /** The time of all tasks that ran to their end. */
     double workedSeconds;
+
+    /** The input that tasks found folded already. */
+    long foldedBytes;
 
     private final Map<String, Submission> byKey = new LinkedHashMap<>();
     private final Map<String, Submission> byRunId = new HashMap<>();
@@ -182,12 +189,13 @@ final class Simulation {
     /** Once all runs have ended and all faults are mended, the workers must let go of everything. */
     void checkScratchIsCollected() {
         for (int second = 0; second < CLEAN_UP_SECONDS; second++) {
-            if (workers().stream().allMatch(worker -> worker.runs.isEmpty() && worker.store.pages == 0)) {
+            if (workers().stream()
+                    .allMatch(worker -> worker.runs.isEmpty() && worker.store.pages == 0 && worker.folds.held == 0)) {
                 return;
             }
             events.runUntil(() -> false, 1);
         }
-        throw new BrokenPromise("Workers still hold pages or runs after the last run has ended");
+        throw new BrokenPromise("Workers still hold pages, folds or runs after the last run has ended");
     }
 
     Submission running(Run run) {
@@ -205,9 +213,10 @@ final class Simulation {
 
     double taskSeconds(Stage stage) {
         double sigma = Math.sqrt(Math.log1p(model.taskVariation() * model.taskVariation()));
-        return model.taskFactor()
-                * model.overheads().taskShare()
-                * stage.taskSeconds()
-                * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+        return meanSeconds(stage) * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+    }
+
+    double meanSeconds(Stage stage) {
+        return model.taskFactor() * model.overheads().taskShare() * stage.taskSeconds();
     }
 }

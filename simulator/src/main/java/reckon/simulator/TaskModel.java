@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import reckon.exchange.Job;
 import reckon.exchange.Page;
@@ -17,7 +18,7 @@ import reckon.simulator.SimulatedPage.Content;
 
 /**
  * Stands in for the kernel. A task's value is a hash of every page that it read, in order, and for a choice also of its
- * attempt. So one missing, repeated, misplaced or unagreed page anywhere changes a published value.
+ * attempt. Only within a fold does the order not matter. So one missing, repeated, misplaced or unagreed page anywhere changes a published value.
  */
 final class TaskModel {
     static final String SERIES = "S";
@@ -25,6 +26,16 @@ final class TaskModel {
     private static final int PAGE_BYTES = 1 << 20;
     /** An edge with fewer bytes than this for each block leaves some of its blocks empty. */
     private static final int LEAST_BLOCK_BYTES = 64;
+
+    /** Of a task's time, what its folds can do before it begins if they take all of its input. */
+    private static final double FOLDING_SHARE = 0.5;
+
+    /**
+     * What a task read.
+     *
+     * @param foldedBytes those that it found in folded states
+     */
+    record Input(long value, long foldedBytes, boolean isSound) {}
 
     final StagePlan plan;
     private final RunShape shape;
@@ -48,35 +59,78 @@ final class TaskModel {
         return choices[stage];
     }
 
-    /** Plans do not estimate what is written, so a task that writes is taken to write its share of its largest input. */
-    long writtenRows(int stage) {
-        Stage planned = plan.stages().get(stage);
-        boolean writes = planned.steps().stream()
+    boolean writes(int stage) {
+        return plan.stages().get(stage).steps().stream()
                 .flatMap(step -> step.sinks().stream())
                 .anyMatch(sink -> sink instanceof Stage.Sink.Write);
+    }
+
+    /** Plans do not estimate what is written, so a task that writes is taken to write its share of its largest input. */
+    long writtenRows(int stage) {
         long rows = inputs(stage).stream()
                 .mapToLong(edge -> plan.edges().get(edge).rows())
                 .max()
                 .orElse(0);
-        return writes ? rows / planned.tasks() : 0;
+        return rows / plan.stages().get(stage).tasks();
     }
 
     List<Integer> inputs(int stage) {
         return shape.stages().get(stage).inputs();
     }
 
+    /** The edges of each of the stage's folds. */
+    List<List<Integer>> folds(int stage) {
+        return shape.stages().get(stage).folds();
+    }
+
+    private List<Integer> inputsInOrder(int stage) {
+        return inputs(stage).stream()
+                .filter(edge -> folds(stage).stream().noneMatch(fold -> fold.contains(edge)))
+                .toList();
+    }
+
+    /** The share of a task's time that goes into folding so many bytes. */
+    double foldingShare(int stage, long bytes) {
+        double allBytes = inputs(stage).stream()
+                .map(plan.edges()::get)
+                .mapToDouble(edge -> (double) edge.bytes() / edge.partitions())
+                .sum();
+        return FOLDING_SHARE * Math.min(1, bytes / Math.max(1, allBytes));
+    }
+
+    /** Reads what the job's states lack. Like the kernel, it does not touch the pages that they have. */
+    Input input(Job job, Map<Integer, SimulatedFolds.State> states) {
+        long value = start(job.stage(), job.task(), job.attempt());
+        long foldedBytes = 0;
+        List<Page> read = new ArrayList<>();
+        for (int edge : inputsInOrder(job.stage())) {
+            for (Page page : job.pages(edge)) {
+                value = chain(value, ((SimulatedPage) page).content());
+                read.add(page);
+            }
+        }
+        for (int fold = 0; fold < folds(job.stage()).size(); fold++) {
+            SimulatedFolds.State state = states.get(fold);
+            long sum = state == null ? 0 : state.sum;
+            foldedBytes += state == null ? 0 : state.bytes;
+            for (int edge : folds(job.stage()).get(fold)) {
+                for (Page page : state == null ? job.pages(edge) : job.unfolded(fold, edge)) {
+                    sum += term(((SimulatedPage) page).content());
+                    read.add(page);
+                }
+            }
+            value = Result.term(fold, 31 * value + sum);
+        }
+        return new Input(value, foldedBytes, read.stream().allMatch(page -> ((SimulatedPage) page).read()));
+    }
+
     /**
-     * Reads a job's input and adds its output.
+     * Adds a job's output.
      *
      * @param lastNumber where the series stood at admission; the last stage draws from it
      */
-    TaskReport execute(Job job, long lastNumber, Function<Content, Page> store) {
-        long value = start(job.stage(), job.task(), job.attempt());
-        for (int edge : inputs(job.stage())) {
-            for (Page page : job.pages(edge)) {
-                value = fold(value, ((SimulatedPage) page).content());
-            }
-        }
+    TaskReport execute(Job job, Input input, long lastNumber, Function<Content, Page> store) {
+        long value = input.value();
         List<TaskReport.Sent> sent = new ArrayList<>();
         for (int edge : shape.stages().get(job.stage()).outputs()) {
             EdgeShape edgeShape = shape.edges().get(edge);
@@ -117,9 +171,19 @@ final class TaskModel {
             values[stage] = new long[shape.stages().get(stage).tasks()];
             for (int task = 0; task < values[stage].length; task++) {
                 long value = start(stage, task, attempts[stage][task]);
-                for (int edge : inputs(stage)) {
-                    value = foldEdge(
-                            value, edge, task, values[shape.edges().get(edge).producer()]);
+                for (int edge : inputsInOrder(stage)) {
+                    for (Content page : pages(edge, task, values)) {
+                        value = chain(value, page);
+                    }
+                }
+                for (int fold = 0; fold < folds(stage).size(); fold++) {
+                    long sum = 0;
+                    for (int edge : folds(stage).get(fold)) {
+                        sum += pages(edge, task, values).stream()
+                                .mapToLong(TaskModel::term)
+                                .sum();
+                    }
+                    value = Result.term(fold, 31 * value + sum);
                 }
                 values[stage][task] = value;
             }
@@ -127,23 +191,27 @@ final class TaskModel {
         return values;
     }
 
-    private long foldEdge(long start, int edge, int task, long[] producers) {
+    private List<Content> pages(int edge, int task, long[][] values) {
         EdgeShape edgeShape = shape.edges().get(edge);
+        long[] producers = values[edgeShape.producer()];
         boolean forward = edgeShape.spread() == Spread.FORWARD;
-        long value = start;
+        List<Content> pages = new ArrayList<>();
         for (int producer = forward ? task : 0; producer < (forward ? task + 1 : producers.length); producer++) {
-            for (Content content : block(edge, producer, edgeShape.partitionOf(task), producers[producer])) {
-                value = fold(value, content);
-            }
+            pages.addAll(block(edge, producer, edgeShape.partitionOf(task), producers[producer]));
         }
-        return value;
+        return pages;
     }
 
     private long start(int stage, int task, long attempt) {
         return Result.term(stage, Result.term(task, choices[stage] ? attempt : 0));
     }
 
-    private static long fold(long value, Content page) {
+    /** A page's share of a fold's sum. */
+    static long term(Content page) {
+        return chain(0, page);
+    }
+
+    private static long chain(long value, Content page) {
         long place =
                 Result.term(page.edge(), Result.term(page.producer(), Result.term(page.partition(), page.index())));
         return Result.term(page.bytes(), 31 * value + place + page.value());

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Edge.Mode;
 import reckon.plan.StagePlan;
@@ -180,9 +181,9 @@ class GridExchangeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MIXED", "GRID"})
-    void stormsBreakNoPromise(Topology topology) {
-        assertThat(LongStream.range(0, 100).parallel().mapToObj(seed -> new RandomNight(seed, topology).run()))
+    @CsvSource({"MIXED, false", "GRID, false", "FLAT, true", "MIXED, true", "GRID, true"})
+    void stormsBreakNoPromise(Topology topology, boolean streams) {
+        assertThat(LongStream.range(0, 100).parallel().mapToObj(seed -> new RandomNight(seed, topology, streams).run()))
                 .allMatch(night -> night.submissions.stream().allMatch(Submission::isPublished));
     }
 }

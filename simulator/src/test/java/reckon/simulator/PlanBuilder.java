@@ -13,7 +13,7 @@ import reckon.plan.Split;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 
-/** Makes plans that have a shape and sizes, but no operators. */
+/** Makes plans that have a shape and sizes, but no operators beyond the folds that are asked for. */
 final class PlanBuilder {
     private final List<Source> sources = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
@@ -89,6 +89,28 @@ final class PlanBuilder {
         return stages.size() - 1;
     }
 
+    /** The stage has an operator that can fold these of its inputs. */
+    PlanBuilder folds(int stage, List<Integer> inputs) {
+        List<Rel> reads = inputs.stream()
+                .<Rel>map(edge -> new Rel.Receive(edge, List.of()))
+                .toList();
+        var dedup = new Rel.Dedup(new Rel.Union(reads, List.of()), List.of(), List.of(), List.of());
+        return addStep(stage, new Stage.Step("fold", dedup, List.of()));
+    }
+
+    PlanBuilder writes(int stage) {
+        var rows = new Rel.Union(List.of(), List.of());
+        return addStep(stage, new Stage.Step("write", rows, List.of(new Stage.Sink.Write("t"))));
+    }
+
+    private PlanBuilder addStep(int id, Stage.Step step) {
+        Stage stage = stages.get(id);
+        List<Stage.Step> steps = new ArrayList<>(stage.steps());
+        steps.add(step);
+        stages.set(id, new Stage(id, stage.name(), stage.tasks(), stage.splits(), steps, stage.taskSeconds()));
+        return this;
+    }
+
     int hash(int producer, int partitions, long bytes) {
         return edge(producer, new Edge.Routing.Hash(List.of()), partitions, bytes);
     }
@@ -116,6 +138,10 @@ final class PlanBuilder {
 
     int tasks(int stage) {
         return stages.get(stage).tasks();
+    }
+
+    List<Stage> stages() {
+        return stages;
     }
 
     List<Edge> edges() {

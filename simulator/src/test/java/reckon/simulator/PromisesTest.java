@@ -8,8 +8,11 @@ import org.junit.jupiter.api.Test;
 import reckon.ledger.Command;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.TaskReport;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.protocol.Message;
 import reckon.protocol.PeerMessage;
+import reckon.protocol.Report;
 import reckon.simulator.Network.Packet;
 
 /** The checker has to catch what is planted for it. */
@@ -36,6 +39,43 @@ class PromisesTest {
                     new PeerMessage.Blocks(blocks.run(), blocks.from(), blocks.sequence(), emptied), List.of()));
         };
         assertThatThrownBy(night::run).hasMessageContaining("differs from the reference");
+    }
+
+    @Test
+    void aBlockThatIsFoldedTwice() {
+        var plan = new PlanBuilder();
+        int edge = plan.hash(plan.stage(30, 0.1), 3, 90_000_000);
+        plan.folds(plan.stage(3, 0.1, edge), List.of(edge));
+        var folding = new Scenario(ClusterModel.of(3, 1, 1), plan.build(), 1);
+        boolean[] planted = {false};
+        folding.simulation.foldFate = (_, step) -> {
+            if (!planted[0] && step.state() instanceof SimulatedFolds.State state) {
+                planted[0] = state.add(step.pages(edge).getFirst());
+            }
+            return SimulatedFolds.Fate.ROOM;
+        };
+        assertThatThrownBy(folding::run).hasMessageContaining("differs from the reference");
+    }
+
+    @Test
+    void aPublicationBeforeStoring() {
+        var writing = new Scenario(ClusterModel.of(3, 1, 1), plan().writes(0).build(), 1);
+        writing.simulation.upload = (_, job) -> new Upload(job.task() == 0 ? 10 : 0, false);
+        writing.simulation.network.tap = (_, _, packet) -> {
+            if (!(packet.message() instanceof Message.FromWorker up
+                    && up.report() instanceof Report.Storing storing
+                    && storing.blocks().task() == 0)) {
+                return List.of(packet);
+            }
+            TaskReport report = storing.blocks().report();
+            long value = report.sent().getFirst().digest();
+            var file = new OutputFile("t", Long.toString(storing.attempt()), value, 0);
+            var early =
+                    new Report.Finished(storing.run(), storing.blocks().with(report.withFiles(List.of(file))), null);
+            var forged = new Message.FromWorker(up.from(), up.term(), up.session(), up.sequence(), early);
+            return List.of(new Packet(forged, List.of()));
+        };
+        assertThatThrownBy(writing::run).hasMessageContaining("never stored");
     }
 
     @Test

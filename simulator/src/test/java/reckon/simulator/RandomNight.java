@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -21,18 +22,25 @@ final class RandomNight {
     final Faults faults;
     final List<Submission> submissions = new ArrayList<>();
     private final SplittableRandom random;
+    private final @Nullable RandomStreaming streaming;
     private int destroyed;
 
     RandomNight(long seed) {
-        this(seed, Topology.AUTO);
+        this(seed, Topology.AUTO, false);
     }
 
     RandomNight(long seed, Topology topology) {
+        this(seed, topology, true);
+    }
+
+    /** @param streams whether to add {@link RandomStreaming} to the seed's plans and faults */
+    RandomNight(long seed, Topology topology, boolean streams) {
         random = new SplittableRandom(seed);
         int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
         var model = ClusterModel.of(machines, random.nextInt(1, 4), random.nextInt(1, 3));
         simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed);
         faults = new Faults(simulation);
+        streaming = streams ? new RandomStreaming(seed, simulation, faults.fired) : null;
     }
 
     /**
@@ -51,6 +59,9 @@ final class RandomNight {
         }
         for (int fault = random.nextInt(1, 12); fault > 0; fault--) {
             simulation.events.after(random.nextDouble(STORM_SECONDS), this::strike);
+        }
+        if (streaming != null) {
+            streaming.strikeWithin(STORM_SECONDS, LONGEST_FAULT_SECONDS);
         }
         simulation.events.runUntil(() -> false, STORM_SECONDS + LONGEST_FAULT_SECONDS);
         if (!simulation.finish(300) || !submissions.stream().allMatch(Submission::isPublished)) {
@@ -103,6 +114,9 @@ final class RandomNight {
             if (random.nextInt(4) == 0) {
                 plan.round(random.nextInt(3) == 0, stage, stage);
             }
+        }
+        if (streaming != null) {
+            streaming.extend(plan);
         }
         return plan.build();
     }

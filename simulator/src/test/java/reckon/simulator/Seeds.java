@@ -1,12 +1,16 @@
 package reckon.simulator;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import reckon.protocol.Topology;
 
-/** Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why runs failed. */
+/**
+ * Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why
+ * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming}.
+ */
 final class Seeds {
     private Seeds() {}
 
@@ -14,12 +18,14 @@ final class Seeds {
         Map<String, Long> counts = new ConcurrentSkipListMap<>();
         Map<String, Long> examples = new ConcurrentSkipListMap<>();
         Topology topology = arguments.length > 2 ? Topology.parse(arguments[2]) : Topology.AUTO;
+        boolean streams = !List.of(arguments).contains("plain");
         var shown = new AtomicLong();
         LongStream.range(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]))
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        RandomNight night = new RandomNight(seed, topology).run();
+                        RandomNight night = new RandomNight(seed, topology, streams).run();
+                        counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {
                             counts.merge("keys published", 1L, Long::sum);
