@@ -47,6 +47,7 @@ final class Folding {
         final Map<Integer, BitSet> taken = new HashMap<>();
 
         long waitingBytes;
+        long spentMillis;
         int missing;
         boolean busy;
 
@@ -166,6 +167,7 @@ final class Folding {
     void ended(FoldStep step, Fold.Outcome outcome) {
         Pile pile = step.pile;
         pile.busy = false;
+        pile.spentMillis += run.now() - step.begunMillis;
         steps--;
         step.blocks.forEach(Block::release);
         switch (outcome) {
@@ -196,6 +198,7 @@ final class Folding {
         for (Pile pile : pilesOf(job)) {
             piles.remove(pile.key);
             if (pile.state != null && job.takeFolded(pile.key.fold(), pile.state, pile.folded)) {
+                job.foldedMillis += pile.key.task() == ANY_TASK ? 0 : pile.spentMillis;
                 pile.state = null;
             }
             drop(pile);

@@ -25,6 +25,10 @@ public final class Job {
     }
 
     final Order.Assign assign;
+
+    /** The time that went into its states, but for those of broadcasts, which any worker may have. */
+    long foldedMillis;
+
     private final RunShape shape;
     private final Map<Integer, List<Block>> inputs;
     private final Map<Integer, Draft[]> drafts = new HashMap<>();

@@ -145,7 +145,7 @@ final class WorkerRun {
 
     void started(Job job) {
         attemptOf(job).started = true;
-        context.session.report(new Report.Started(context.name, job.attempt(), job.inputBytes()));
+        context.session.report(new Report.Started(context.name, job.attempt(), job.inputBytes(), job.foldedMillis));
     }
 
     /** Its blocks leave now, and count at once unless they are durable. */

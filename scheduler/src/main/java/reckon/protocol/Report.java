@@ -33,8 +33,12 @@ public sealed interface Report {
 
     record Shape(String run, RunShape shape) implements InRun {}
 
-    /** The attempt has its input and a slot. */
-    record Started(String run, long attempt, long inputBytes) implements InRun {}
+    /**
+     * The attempt has its input and a slot.
+     *
+     * @param foldedMillis what the worker has spent on folding the task's own blocks
+     */
+    record Started(String run, long attempt, long inputBytes, long foldedMillis) implements InRun {}
 
     /**
      * The attempt has left its slot, and is making its files durable.

@@ -3,6 +3,10 @@ package reckon.schedule;
 import java.util.HashMap;
 import java.util.Map;
 import reckon.schedule.AttemptView.State;
+import reckon.schedule.policy.Cost;
+import reckon.schedule.policy.Estimate;
+import reckon.schedule.policy.Estimate.Phase;
+import reckon.schedule.policy.StageTimes;
 
 /** One try at a task on one worker. */
 final class Attempt {
@@ -19,7 +23,7 @@ final class Attempt {
     long storingMillis = -1;
 
     long endedMillis = -1;
-    long inputBytes;
+    StageTimes.Input input = StageTimes.Input.USUAL;
     boolean copy;
     /** It was queued behind full slots. */
     boolean ahead;
@@ -60,6 +64,21 @@ final class Attempt {
     /** Whether it counts against its worker's slots while it is live. */
     boolean takesSlot() {
         return !blocked && !isStoring();
+    }
+
+    Estimate estimate(long now) {
+        StageState stage = task.stage;
+        var cost = new Cost(stage.times, input, task.pullMillis);
+        double slowness = member.speed.slowness();
+        double others = Math.max(1, stage.tasks.size() - 1);
+        if (isStoring()) {
+            return new Estimate(
+                    cost, Phase.STORING, now - storingMillis, slowness, (stage.finished - stage.storing) / others);
+        }
+        return state == State.RUNNING
+                ? new Estimate(cost, Phase.COMPUTING, now - startedMillis, slowness, stage.finished / others)
+                : new Estimate(
+                        cost, Phase.FETCHING, now - assignedMillis, slowness, ahead ? 0 : stage.finished / others);
     }
 
     AttemptView view() {

@@ -1,6 +1,7 @@
 package reckon.schedule;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Backlog {
 
     void add(Task task, Member member) {
         task.queuedAt = member;
-        task.ownerSlowness = member.slowness;
+        task.ownerSlowness = member.speed.slowness();
         queueOf(member).add(task);
         stolenFrom(task).forEach(queue -> queue.add(task));
         size++;
@@ -61,15 +62,15 @@ final class Backlog {
         return queueOf(member).isEmpty() ? null : queueOf(member).first();
     }
 
-    Iterable<Task> onMachine(String machine) {
+    Collection<Task> onMachine(String machine) {
         return machineQueue(machine);
     }
 
-    Iterable<Task> light() {
+    Collection<Task> light() {
         return light;
     }
 
-    Iterable<Task> heavy() {
+    Collection<Task> heavy() {
         return heavy;
     }
 

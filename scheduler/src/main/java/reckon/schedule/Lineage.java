@@ -75,7 +75,7 @@ final class Lineage {
         }
     }
 
-    /** The worker is lost or shunned: moves its queue, and starts on what its unfinished partitions will need. */
+    /** The worker is lost or excluded: moves its queue, and starts on what its unfinished partitions will need. */
     void displace(Member member) {
         placement.unqueueAll(member).forEach(this::consider);
         int workers = run.shape.roster().size();
@@ -150,7 +150,7 @@ final class Lineage {
             return false;
         }
         var holder = new Task.Holder(member, result.attempt(), result.whole());
-        if (!member.alive || run.share(member).unreachable || task.spent.contains(holder)) {
+        if (!member.alive || run.exclusions.isUnreachable(member) || task.spent.contains(holder)) {
             return false;
         }
         if (!task.holders.contains(holder)) {

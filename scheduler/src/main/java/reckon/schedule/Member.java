@@ -1,12 +1,16 @@
 package reckon.schedule;
 
 import java.util.List;
+import reckon.exchange.WorkerCore;
 import reckon.protocol.WorkerInfo;
+import reckon.schedule.policy.Heartbeats;
+import reckon.schedule.policy.Speed;
 
 /** A worker as the leader knows it. */
 final class Member {
     final String address;
-    final Patience.History history = new Patience.History();
+    final Heartbeats heartbeats = new Heartbeats();
+    final Speed speed = new Speed();
     WorkerInfo info;
 
     /** It has given its inventory, and has not been lost since. */
@@ -19,11 +23,7 @@ final class Member {
     long session;
     long sent;
     long received;
-    long heardMillis;
     long invitedMillis;
-
-    /** The pace that it was last told. */
-    int heartbeatMillis;
 
     int unansweredHeartbeats;
 
@@ -32,14 +32,14 @@ final class Member {
     /** Its attempts, of all runs, that hold a slot or soon will. */
     int load;
 
+    /** Those that have left their slots, and are storing files. */
+    int storing;
+
     long idleSinceMillis;
 
     // Its place among the idle, which must not change while it is there.
     double idleSlowness;
     long idleTurn;
-
-    /** A moving average of its task times against other workers'. */
-    double slowness = 1;
 
     Member(String address) {
         this.address = address;
@@ -51,10 +51,15 @@ final class Member {
     }
 
     boolean hasFreeSlot() {
-        return load < info.slots();
+        return load < info.slots() && !waitsForStore();
     }
 
-    boolean isSlow() {
-        return slowness > 2.5;
+    /** Whether it has been given an attempt that it could not begin even with all the input. */
+    boolean hasQueue() {
+        return load > info.slots() || waitsForStore();
+    }
+
+    private boolean waitsForStore() {
+        return storing >= WorkerCore.STORING_A_SLOT * info.slots();
     }
 }

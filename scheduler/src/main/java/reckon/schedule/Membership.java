@@ -6,16 +6,19 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
 import reckon.protocol.RunShape.Peer;
+import reckon.schedule.policy.FailureDetector;
 
 /**
  * The workers, their sessions, and who is alive. On a calm cluster a silent worker is lost within about a second. That
@@ -62,12 +65,12 @@ final class Membership {
             new TreeSet<>(Comparator.<Member>comparingDouble(member -> member.idleSlowness)
                     .thenComparingLong(member -> member.idleTurn));
     private long lastIdleTurn;
-    private final Patience patience = new Patience();
+    private final FailureDetector detector = new FailureDetector();
     private long reviewedMillis;
     private long lastSession;
     private long lastAttempt;
     private long lastJoinMillis;
-    private int aliveCount;
+    private final Set<Member> alive = new LinkedHashSet<>();
     /** Those that were heard lately, alive or not. */
     private int speakingCount;
 
@@ -89,7 +92,9 @@ final class Membership {
     void knocked(String address, long now) {
         speakingCount += members.containsKey(address) ? 0 : 1;
         Member member = members.computeIfAbsent(address, Member::new);
-        member.heardMillis = member.alive ? member.heardMillis : now;
+        if (!member.alive) {
+            member.heartbeats.heard(false, now);
+        }
         if (member.inSession && now - member.invitedMillis < speakingCount - FEW_WORKERS) {
             // In a crowd this knock is older than the invitation. If not, it will be repeated.
             return;
@@ -138,10 +143,7 @@ final class Membership {
             invite(member, now);
             return;
         }
-        if (member.alive) {
-            patience.heard(member, now);
-        }
-        member.heardMillis = now;
+        member.heartbeats.heard(member.alive, now);
         member.doubted = false;
         if (message.report() instanceof Report.Inventory inventory) {
             attach(member, inventory, now);
@@ -156,14 +158,14 @@ final class Membership {
             leave(member);
         } else {
             lastJoinMillis = now;
-            patience.joined(member, now);
+            member.heartbeats.joined(now);
             effects.note("Worker " + inventory.worker().id() + " has joined from " + member.address);
         }
         member.info = inventory.worker();
         member.runs = inventory.holdings().stream().map(Report.Holding::run).toList();
         member.alive = true;
         member.inSession = true;
-        aliveCount++;
+        alive.add(member);
 
         machines.computeIfAbsent(member.info.machine(), _ -> new ArrayList<>()).add(member);
         countSlots(member.info.machine());
@@ -180,17 +182,17 @@ final class Membership {
 
     private void pulse(Member member) {
         member.unansweredHeartbeats = 0;
-        member.heartbeatMillis = heartbeatMillis();
+        member.heartbeats.setPace(heartbeatMillis());
         send(member, pace());
     }
 
     private Order.Pulse pace() {
-        return new Order.Pulse(heartbeatMillis(), patience.limitMillis(heartbeatMillis()));
+        return new Order.Pulse(heartbeatMillis(), detector.limitMillis(heartbeatMillis()));
     }
 
     private void leave(Member member) {
         member.alive = false;
-        aliveCount--;
+        alive.remove(member);
 
         onMachine(member.info.machine()).remove(member);
         machines.remove(member.info.machine(), List.of());
@@ -224,21 +226,25 @@ final class Membership {
     /** @param stalledMillis for how long the leader itself was not listening */
     void tick(long now, long stalledMillis) {
         if (stalledMillis > 0) {
-            members.values().forEach(member -> member.heardMillis = Math.min(now, member.heardMillis + stalledMillis));
+            members.values().forEach(member -> member.heartbeats.excuse(stalledMillis, now));
         }
         List<Member> overdue = members.values().stream()
-                .filter(member -> member.alive && patience.isOver(member, now))
+                .filter(member -> member.alive && detector.isLost(member.heartbeats, now))
                 .toList();
         if (!overdue.isEmpty() || now - reviewedMillis >= REVIEW_MILLIS) {
             reviewedMillis = now;
             speakingCount = (int) members.values().stream()
-                    .filter(member -> now - member.heardMillis < SPEAKING_MILLIS)
+                    .filter(member -> member.heartbeats.silentMillis(now) < SPEAKING_MILLIS)
                     .count();
-            patience.review(machines.values(), now);
+            detector.review(
+                    machines.values().stream()
+                            .map(workers -> Lists.map(workers, worker -> worker.heartbeats))
+                            .toList(),
+                    now);
         }
         for (Member member : overdue) {
-            if (patience.isOver(member, now)) {
-                patience.wentSilent(member, now);
+            if (detector.isLost(member.heartbeats, now)) {
+                member.heartbeats.givenUp(now);
                 lose(member, "worker " + member.info.id() + " went silent", now);
             }
         }
@@ -246,13 +252,13 @@ final class Membership {
 
     /** Forgets workers that have been gone for a day. */
     void prune(long now) {
-        members.values().removeIf(member -> !member.alive && now - member.heardMillis > FORGET_MILLIS);
+        members.values().removeIf(member -> !member.alive && member.heartbeats.silentMillis(now) > FORGET_MILLIS);
         byId.values().removeIf(member -> !members.containsKey(member.address));
     }
 
     /** Those that are still being invited count as well, or the first would be told a pace that all cannot keep. */
     int heartbeatMillis() {
-        int workers = Math.max(aliveCount, speakingCount);
+        int workers = Math.max(alive.size(), speakingCount);
         return Math.max(
                 Math.clamp(2L * workers, LEAST_HEARTBEAT_MILLIS, EASY_HEARTBEAT_MILLIS),
                 workers * 1000 / HEARTBEATS_A_SECOND);
@@ -264,7 +270,7 @@ final class Membership {
     }
 
     long commonStallMillis() {
-        return patience.commonStallMillis();
+        return detector.commonStallMillis();
     }
 
     void send(Member member, Order order) {
@@ -283,12 +289,17 @@ final class Membership {
         noteLoad(member, now);
     }
 
+    void addStoring(Member member, int attempts, long now) {
+        member.storing += attempts;
+        noteLoad(member, now);
+    }
+
     private void noteLoad(Member member, long now) {
         if (!member.takesOrders() || !member.hasFreeSlot()) {
             idle.remove(member);
         } else if (!idle.contains(member)) {
             member.idleSinceMillis = now;
-            member.idleSlowness = member.slowness;
+            member.idleSlowness = member.speed.slowness();
             member.idleTurn = ++lastIdleTurn;
             idle.add(member);
         }
@@ -307,7 +318,7 @@ final class Membership {
     List<Peer> roster() {
         List<Peer> roster = new ArrayList<>();
         List<String> names = machines.keySet().stream().sorted().toList();
-        for (int index = 0; roster.size() < aliveCount; index++) {
+        for (int index = 0; roster.size() < alive.size(); index++) {
             for (String machine : names) {
                 if (index < onMachine(machine).size()) {
                     roster.add(new Peer(onMachine(machine).get(index).address, machine));
@@ -336,6 +347,10 @@ final class Membership {
         return member != null && member.alive ? member : null;
     }
 
+    Collection<Member> alive() {
+        return alive;
+    }
+
     Collection<Member> all() {
         return members.values();
     }
@@ -346,7 +361,7 @@ final class Membership {
     }
 
     int aliveCount() {
-        return aliveCount;
+        return alive.size();
     }
 
     /** Of all workers. */

@@ -42,7 +42,7 @@ final class Placement {
     private final Run run;
     private final double pullBytesAMillisecond;
     private final Backlog backlog = new Backlog();
-    private final Thefts thefts;
+    private final NextTask next;
     /** Queued since the last {@link #offer}. */
     private final List<Task> fresh = new ArrayList<>();
     /** Tasks that no worker can run, and since when. */
@@ -55,7 +55,7 @@ final class Placement {
                 .distinct()
                 .count();
         this.pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
-        this.thefts = new Thefts(run, backlog);
+        this.next = new NextTask(run, backlog);
     }
 
     void queue(Task task) {
@@ -128,7 +128,8 @@ final class Placement {
         fresh.clear();
         for (Task task : offered) {
             Member member = task.queuedAt;
-            boolean isBetterElsewhere = member != null && member.isSlow() && task.inputBytes < Backlog.LIGHT_BYTES;
+            boolean isBetterElsewhere =
+                    member != null && member.speed.isSlow() && task.inputBytes < Backlog.LIGHT_BYTES;
             if (member != null && member.hasFreeSlot() && isOpenTo(member) && !isBetterElsewhere) {
                 assignIfAllowed(backlog.firstOwn(member), member);
             }
@@ -150,11 +151,11 @@ final class Placement {
                 ? run.members.idle().stream()
                 : task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream());
         return candidates
-                .filter(member -> member.takesOrders() && member.hasFreeSlot() && !member.isSlow())
+                .filter(member -> member.takesOrders() && member.hasFreeSlot() && !member.speed.isSlow())
                 .filter(member -> suits(task, member))
                 .filter(member -> task.live.stream().noneMatch(attempt -> attempt.member.equals(member)))
                 .limit(task.machines == null ? 1 : Long.MAX_VALUE)
-                .min(Comparator.comparingDouble(member -> member.slowness))
+                .min(Comparator.comparingDouble(member -> member.speed.slowness()))
                 .orElse(null);
     }
 
@@ -164,11 +165,11 @@ final class Placement {
             return false;
         }
         if (member.hasFreeSlot()) {
-            return assignIfAllowed(member.isSlow() ? backlog.firstOwn(member) : thefts.next(member), member);
+            return assignIfAllowed(next.of(member), member);
         }
         // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
         boolean hasPlenty = backlog.sizeAt(member) > member.info.slots();
-        return member.load == member.info.slots() && hasPlenty && assignIfAllowed(backlog.firstOwn(member), member);
+        return !member.hasQueue() && hasPlenty && assignIfAllowed(backlog.firstOwn(member), member);
     }
 
     private boolean isOpenTo(Member member) {

@@ -2,7 +2,6 @@ package reckon.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +16,7 @@ import reckon.protocol.Order;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
 import reckon.schedule.AttemptView.State;
+import reckon.schedule.policy.Exclusions;
 
 /** The state of one execution of a run, which {@link RunDriver} and its parts share. It is linear in the tasks. */
 final class Run {
@@ -28,21 +28,6 @@ final class Run {
         final Set<Attempt> live = new LinkedHashSet<>();
         /** The tasks of which it is, or was, a holder. */
         final Set<Task> held = new LinkedHashSet<>();
-
-        /** The machines that could not hear it, and when each first said so. */
-        final Map<String, Long> accusers = new HashMap<>();
-        /** The machines that it could not hear. */
-        final Set<String> accused = new TreeSet<>();
-        /** It is given no work until then. */
-        long shunnedUntilMillis = -1;
-        /** While it is shunned, its output is not used either. */
-        boolean unreachable;
-
-        boolean full;
-
-        int failures;
-
-        int pardons;
     }
 
     final RunRequest request;
@@ -52,6 +37,7 @@ final class Run {
     final Effects effects;
     final List<StageState> stages = new ArrayList<>();
     final SortedSet<String> avoided = new TreeSet<>();
+    final Exclusions<Member> exclusions = new Exclusions<>();
     final Homes homes;
     final Tallies tallies;
     /** The bytes of the accepted attempts' blocks, by edge. */
@@ -145,7 +131,7 @@ final class Run {
         live.add(attempt);
         attempt.task.live.add(attempt);
         share(attempt.member).live.add(attempt);
-        members.addLoad(attempt.member, attempt.takesSlot() ? 1 : 0, now);
+        count(attempt, 1);
     }
 
     void close(Attempt attempt, State state, String note) {
@@ -156,7 +142,15 @@ final class Run {
         live.remove(attempt);
         attempt.task.live.remove(attempt);
         share(attempt.member).live.remove(attempt);
-        members.addLoad(attempt.member, attempt.takesSlot() ? -1 : 0, now);
+        count(attempt, -1);
+    }
+
+    private void count(Attempt attempt, int sign) {
+        if (attempt.isStoring()) {
+            members.addStoring(attempt.member, sign, now);
+        } else if (attempt.takesSlot()) {
+            members.addLoad(attempt.member, sign, now);
+        }
     }
 
     void cancel(Attempt attempt, State state, String note) {
@@ -168,6 +162,7 @@ final class Run {
         setBlocked(attempt, false);
         if (!attempt.isStoring()) {
             attempt.storingMillis = now;
+            members.addStoring(attempt.member, 1, now);
             members.addLoad(attempt.member, -1, now);
         }
     }

@@ -10,6 +10,7 @@ import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
 import reckon.protocol.Report;
 import reckon.protocol.Work;
+import reckon.schedule.policy.StageTimes;
 
 /** Hands each event of a run to the part that deals with it. */
 final class RunDriver {
@@ -24,8 +25,8 @@ final class RunDriver {
     private final Placement placement;
     private final Lineage lineage;
     private final Results results;
-    private final Faults faults;
-    private final Stragglers stragglers;
+    private final Recovery recovery;
+    private final Balancer balancer;
     private final Progress progress;
     private final Order.Begin begin;
     private final long begunMillis;
@@ -41,8 +42,8 @@ final class RunDriver {
         placement = new Placement(run);
         lineage = new Lineage(run, placement);
         results = new Results(run, lineage, placement);
-        faults = new Faults(run, lineage);
-        stragglers = new Stragglers(run, placement);
+        recovery = new Recovery(run, lineage);
+        balancer = new Balancer(run, placement);
         progress = new Progress(run, lineage);
 
         begin = new Order.Begin(
@@ -52,8 +53,7 @@ final class RunDriver {
     }
 
     void beginAfresh() {
-        // What made a worker slow in the last run, such as a cold compiler, may have passed.
-        run.members.all().forEach(member -> member.slowness = Math.sqrt(member.slowness));
+        run.members.all().forEach(member -> member.speed.fade());
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
         progress.advance();
     }
@@ -81,7 +81,7 @@ final class RunDriver {
             run.members.send(member, begin);
         }
         run.tallies.found(holding == null ? null : holding.tally());
-        faults.returned(member);
+        recovery.returned(member);
         results.reconcile(
                 member,
                 holding == null ? List.of() : holding.results(),
@@ -95,7 +95,7 @@ final class RunDriver {
     }
 
     void lost(Member member, String cause) {
-        faults.lost(member, cause);
+        recovery.lost(member, cause);
         int place = run.shape.placeOf(member.address);
         if (place >= 0 && run.now - begunMillis < RELAY_MILLIS) {
             relay(new RelayTree(run.shape.roster(), 0).below(place, run.avoided));
@@ -107,17 +107,17 @@ final class RunDriver {
             case Report.NeedPlan _ -> run.members.send(member, begin);
             case Report.Shape _ -> {}
             case Report.Finished finished -> finished(member, finished);
-            case Report.DiskFull full -> faults.diskFull(member, full.cause());
+            case Report.DiskFull full -> recovery.diskFull(member, full.cause());
             case Report.Started started ->
                 ifLive(started.attempt(), attempt -> {
-                    attempt.inputBytes = started.inputBytes();
+                    attempt.input = new StageTimes.Input(started.inputBytes(), started.foldedMillis());
                     results.start(attempt);
                 });
             case Report.Storing storing -> ifLive(storing.attempt(), attempt -> storing(attempt, storing));
-            case Report.Failed failed -> ifLive(failed.attempt(), attempt -> faults.failed(attempt, failed));
+            case Report.Failed failed -> ifLive(failed.attempt(), attempt -> recovery.failed(attempt, failed));
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
             case Report.Unheard unheard ->
-                ifLive(unheard.attempt(), attempt -> faults.unheard(attempt, unheard.source()));
+                ifLive(unheard.attempt(), attempt -> recovery.unheard(attempt, unheard.source()));
         }
     }
 
@@ -130,18 +130,32 @@ final class RunDriver {
 
     private void storing(Attempt attempt, Report.Storing storing) {
         movedMillis = run.now;
+        computed(attempt, attempt.workedMillis(run.now));
         results.storing(attempt, storing.blocks());
+        for (Attempt other : List.copyOf(attempt.task.live)) {
+            if (!other.isStoring()) {
+                run.cancel(other, AttemptView.State.OVERTAKEN, "another attempt was first");
+            }
+        }
         if (!takingOver && attempt.task.stage.isComplete()) {
             progress.advance();
         }
     }
 
+    private void computed(Attempt attempt, long millis) {
+        balancer.computed(attempt, millis);
+        recovery.computed(attempt);
+    }
+
     private void finished(Member member, Report.Finished finished) {
         ifLive(finished.result().attempt(), attempt -> {
-            stragglers.observe(attempt, finished.result().millis());
-            faults.finished(attempt);
+            if (attempt.isStoring()) {
+                attempt.task.stage.times.stored(run.now - attempt.storingMillis);
+            } else {
+                computed(attempt, finished.result().millis());
+            }
         });
-        run.share(member).failures = 0;
+        run.exclusions.succeeded(member);
         movedMillis = run.now;
         String replica = finished.replica();
         results.accept(member, finished.result(), replica == null ? null : run.members.alive(replica), true);
@@ -162,11 +176,11 @@ final class RunDriver {
             }
             return;
         }
-        faults.tick();
+        recovery.tick();
         run.tallies.tick();
         Task parked = placement.retryParked();
         if (parked != null) {
-            faults.giveUp(placement.whyParked(parked));
+            recovery.giveUp(placement.whyParked(parked));
         }
         Task choice = lineage.choiceLostForGood();
         if (choice != null && run.stop()) {
@@ -191,13 +205,13 @@ final class RunDriver {
                         > run.live.stream().filter(Attempt::takesSlot).count()) {
             movedMillis = run.now;
         } else if (run.now - movedMillis > STANDSTILL_MILLIS) {
-            faults.giveUp("Nothing ran for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor());
+            recovery.giveUp("Nothing ran for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor());
         }
     }
 
-    void copyStragglers() {
+    void balance() {
         if (!takingOver) {
-            stragglers.tick();
+            balancer.tick();
         }
     }
 

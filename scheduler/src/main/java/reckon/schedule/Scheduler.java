@@ -166,7 +166,7 @@ public final class Scheduler {
         if (going().stream().anyMatch(driver -> driver.placement().hasBacklog())) {
             fillIdle();
         }
-        going().forEach(RunDriver::copyStragglers);
+        going().forEach(RunDriver::balance);
     }
 
     private void fillIdle() {

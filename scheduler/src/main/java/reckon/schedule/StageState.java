@@ -7,12 +7,14 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Stage;
 import reckon.protocol.RunShape.StageShape;
+import reckon.schedule.policy.StageTimes;
 
 /** A stage's tasks and how far they are. */
 final class StageState {
     final int id;
     final Stage stage;
     final StageShape shape;
+    final StageTimes times;
     final List<Task> tasks = new ArrayList<>();
     /** Finished tasks without a holder. They run again only if their output is needed. */
     final Set<Task> lost = new LinkedHashSet<>();
@@ -38,23 +40,16 @@ final class StageState {
     /** Those of them whose files are not durable yet. */
     int storing;
 
-    /** The longest that an attempt has taken to make its files durable. */
-    long slowestStoreMillis;
-
     int wanted;
 
     /** Of the finished tasks. */
     long inputRows;
 
-    // Over the attempts that this leader saw from start to finish.
-    int timed;
-    long timedMillis;
-    long timedBytes;
-
     StageState(Stage stage, StageShape shape) {
         this.id = stage.id();
         this.stage = stage;
         this.shape = shape;
+        this.times = new StageTimes(1000 * stage.taskSeconds());
         this.wanted = stage.tasks();
     }
 
@@ -79,15 +74,6 @@ final class StageState {
 
     double estimatedSeconds() {
         return stage.tasks() * Math.max(stage.taskSeconds(), 0.001);
-    }
-
-    /** How long an attempt with so much input should take, judging by those that have finished if there are any. */
-    double expectedMillis(long inputBytes) {
-        if (timed == 0) {
-            return 1000 * stage.taskSeconds();
-        }
-        double larger = timedBytes == 0 ? 1 : Math.max(1, (double) inputBytes * timed / timedBytes);
-        return larger * timedMillis / timed;
     }
 
     @Override

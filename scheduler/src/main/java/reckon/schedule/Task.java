@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.Result;
+import reckon.schedule.policy.Cost;
+import reckon.schedule.policy.StageTimes;
 
 /** One task, and where its output is. */
 final class Task {
@@ -54,12 +56,18 @@ final class Task {
 
     int attempts;
     int failures;
-    int complaints;
+
+    /** Its reader could not hear a source, and no source has been excluded for it since. */
+    boolean movedForLink;
 
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;
         this.index = index;
         this.machines = machines;
+    }
+
+    Cost cost() {
+        return new Cost(stage.times, StageTimes.Input.USUAL, pullMillis);
     }
 
     boolean canRunOn(Member member) {

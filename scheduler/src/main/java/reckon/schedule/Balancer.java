@@ -1,0 +1,84 @@
+package reckon.schedule;
+
+import java.util.List;
+import reckon.plan.Lists;
+import reckon.schedule.AttemptView.State;
+import reckon.schedule.policy.Estimate;
+import reckon.schedule.policy.Speculation;
+import reckon.schedule.policy.StageTimes;
+import reckon.schedule.policy.WorkStealing;
+
+/** Feeds the estimates, and gives idle workers the attempts that wait for a slot and copies of those that are late. */
+final class Balancer {
+    private final Run run;
+    private final Placement placement;
+
+    Balancer(Run run, Placement placement) {
+        this.run = run;
+        this.placement = placement;
+    }
+
+    /** Learns from an attempt that has left its slot, and from the one that it overtook. */
+    void computed(Attempt attempt, long millis) {
+        StageTimes times = attempt.task.stage.times;
+        times.computed(attempt.input, millis, attempt.member.speed);
+        for (Attempt other : attempt.task.live) {
+            if (other.assignedMillis < attempt.assignedMillis && other.takesSlot()) {
+                times.overtaken(other.input, other.estimate(run.now).elapsedMillis(), other.member.speed);
+            }
+        }
+    }
+
+    void tick() {
+        if (run.members.idle().isEmpty()) {
+            return;
+        }
+        var speculation =
+                new Speculation(run.members.aliveCount(), run.members.areCrowded(), run.members.commonStallMillis());
+        double idleSlowness = run.members.idle().getFirst().speed.slowness();
+        int copies = (int) run.live.stream()
+                .filter(attempt -> attempt.copy && attempt.task.live.size() > 1)
+                .count();
+        for (Attempt attempt : List.copyOf(run.live)) {
+            if (!attempt.isLive() || attempt.blocked) {
+                continue;
+            }
+            if (isWorthMoving(attempt)) {
+                move(attempt);
+            } else if (attempt.equals(attempt.task.live.getLast())) {
+                List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
+                if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
+                        && speculation.hasRoom(live.getLast(), copies)) {
+                    copies += copy(attempt) ? 1 : 0;
+                }
+            }
+        }
+    }
+
+    /** It was sent ahead to save a round trip, and is stolen like a task in the leader's queue. */
+    private boolean isWorthMoving(Attempt attempt) {
+        return attempt.ahead
+                && attempt.state == State.WAITING
+                && attempt.member.hasQueue()
+                && Speculation.canSpare(attempt.task.attempts)
+                && (attempt.task.inputBytes < Backlog.LIGHT_BYTES
+                        || run.now - attempt.assignedMillis >= WorkStealing.moveMillis(attempt.task.cost()));
+    }
+
+    private void move(Attempt attempt) {
+        Member idle = placement.idleFor(attempt.task);
+        if (idle != null) {
+            run.cancel(attempt, State.OVERTAKEN, "moved to an idle worker");
+            placement.assign(attempt.task, idle);
+        }
+    }
+
+    private boolean copy(Attempt attempt) {
+        Member idle = placement.idleFor(attempt.task);
+        if (idle != null) {
+            run.note(attempt.task + " is late on worker " + attempt.member.info.id() + ", and is copied");
+            placement.assign(attempt.task, idle);
+        }
+        return idle != null;
+    }
+}

@@ -1,0 +1,197 @@
+package reckon.schedule;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import reckon.plan.ReckonException.Kind;
+import reckon.protocol.Order;
+import reckon.protocol.Report;
+import reckon.schedule.AttemptView.State;
+import reckon.schedule.policy.Exclusions.Reason;
+import reckon.schedule.policy.LinkJudge;
+import reckon.schedule.policy.Retries;
+
+/** Carries out what the policies make of a failure: another attempt, a worker's exclusion, or the end of the run. */
+final class Recovery {
+    /** An announcement is a message to every worker, so a run of losses must not make one in each tick. */
+    private static final int ANNOUNCED_A_MILLISECOND = 4;
+
+    private record Retry(Task task, long atMillis) {}
+
+    private final Run run;
+    private final Lineage lineage;
+    private final LinkJudge links = new LinkJudge();
+    private final Set<Member> starved = new LinkedHashSet<>();
+    private final List<Retry> retries = new ArrayList<>();
+    private Set<String> announced = Set.of();
+    private long nextAnnouncementMillis;
+    private String diskFullCause = "";
+
+    Recovery(Run run, Lineage lineage) {
+        this.run = run;
+        this.lineage = lineage;
+    }
+
+    void failed(Attempt attempt, Report.Failed failure) {
+        Task task = attempt.task;
+        String cause = failure.cause();
+        run.close(attempt, State.FAILED, cause);
+        run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
+        OptionalLong pauseMillis = Retries.pauseMillis(failure.kind(), ++task.failures);
+        if (pauseMillis.isEmpty()) {
+            String gaveUp = "Gave up on " + task + " after " + task.failures + " failures: ";
+            run.fail(failure.kind(), failure.kind() == Kind.TRANSIENT ? gaveUp + cause : cause);
+        } else if (failure.kind() == Kind.DISK_FULL) {
+            diskFull(attempt.member, cause);
+            retry(task, pauseMillis.getAsLong());
+        } else {
+            task.barred.add(attempt.member);
+            retry(task, pauseMillis.getAsLong());
+            if (run.exclusions.keepsFailing(attempt.member)) {
+                excludeUnlessLast(attempt.member, Reason.UNFIT, "its attempts keep failing");
+            }
+        }
+    }
+
+    private void retry(Task task, long pauseMillis) {
+        if (pauseMillis == 0) {
+            lineage.consider(task);
+        } else {
+            retries.add(new Retry(task, run.now + pauseMillis));
+        }
+    }
+
+    void diskFull(Member member, String cause) {
+        diskFullCause = "on worker " + member.info.id() + ": " + cause;
+        exclude(member, Reason.DISK_FULL, "its disk is full");
+    }
+
+    void unheard(Attempt attempt, String sourceAddress) {
+        Member source = run.members.alive(sourceAddress);
+        if (source == null || run.exclusions.isUnreachable(source)) {
+            return;
+        }
+        Task task = attempt.task;
+        Member reader = attempt.member;
+        int times = attempt.unheard.merge(source, 1, Integer::sum);
+        LinkJudge.Verdict verdict = links.judge(
+                new LinkJudge.Complaint(end(reader), end(source), attempt.assignedMillis, times, task.movedForLink),
+                run.now);
+        if (verdict == LinkJudge.Verdict.WAIT) {
+            return;
+        }
+        String note = "worker " + reader.info.id() + " cannot hear worker " + source.info.id();
+        run.note(task + " moves, since " + note);
+        run.cancel(attempt, State.LOST, note);
+        task.barred.add(reader);
+        if (verdict == LinkJudge.Verdict.EXCLUDE_READER) {
+            excludeUnlessLast(reader, Reason.UNFIT, note);
+        } else if (verdict == LinkJudge.Verdict.EXCLUDE_SOURCE) {
+            task.movedForLink = false;
+            task.barred.clear();
+            excludeUnlessLast(source, Reason.UNREACHABLE, note);
+        } else {
+            task.movedForLink = true;
+        }
+        lineage.consider(task);
+    }
+
+    private LinkJudge.End end(Member member) {
+        return new LinkJudge.End(member.address, member.info.machine(), run.exclusions.served(member));
+    }
+
+    /**
+     * If a copy got the input and computed while the first attempt was still pulling it, that worker is excluded. Otherwise
+     * every later stage would wait for it again, and for the blocks that it should pass on.
+     */
+    void computed(Attempt attempt) {
+        if (attempt.copy && !run.members.areCrowded()) {
+            attempt.task.live.stream().filter(Recovery::isStarved).forEach(first -> starved.add(first.member));
+        }
+    }
+
+    /** One that waits for pushes may be below a slow relay, and one without a slot may have all of its input. */
+    private static boolean isStarved(Attempt attempt) {
+        return !attempt.copy
+                && attempt.state == State.WAITING
+                && attempt.pulls
+                && !attempt.blocked
+                && !attempt.member.hasQueue();
+    }
+
+    private void excludeUnlessLast(Member member, Reason reason, String why) {
+        if (run.members.all().stream().anyMatch(other -> !other.equals(member) && run.isUsable(other))) {
+            exclude(member, reason, why);
+        }
+    }
+
+    private void exclude(Member member, Reason reason, String why) {
+        run.exclusions.exclude(member, reason, run.now);
+        run.note("worker " + member.info.id() + " is excluded for a while, since " + why);
+        boolean unreachable = reason == Reason.UNREACHABLE;
+        List<Attempt> given = run.share(member).live.stream()
+                .filter(attempt -> unreachable || attempt.state == State.WAITING)
+                .toList();
+        given.forEach(attempt -> run.cancel(attempt, State.LOST, why));
+        withdraw(member, given, unreachable);
+    }
+
+    void lost(Member member, String cause) {
+        List<Attempt> given = List.copyOf(run.share(member).live);
+        given.forEach(attempt -> run.close(attempt, State.LOST, cause));
+        withdraw(member, given, true);
+    }
+
+    private void withdraw(Member member, List<Attempt> given, boolean withOutput) {
+        run.avoided.add(member.address);
+        if (withOutput) {
+            lineage.dropHolder(member, List.copyOf(run.share(member).held));
+        }
+        lineage.displace(member);
+        given.forEach(attempt -> lineage.consider(attempt.task));
+    }
+
+    void returned(Member member) {
+        if (!run.exclusions.isExcluded(member)) {
+            run.avoided.remove(member.address);
+        }
+        run.members.send(member, new Order.Avoid(run.name, List.copyOf(announced)));
+    }
+
+    void tick() {
+        List<Retry> due =
+                retries.stream().filter(retry -> retry.atMillis() <= run.now).toList();
+        retries.removeAll(due);
+        due.forEach(retry -> lineage.consider(retry.task()));
+        starved.stream()
+                .filter(run::isUsable)
+                .forEach(member -> excludeUnlessLast(member, Reason.UNFIT, "input does not reach it"));
+        starved.clear();
+        if (run.exclusions.isOutOfDisk(run.members.alive())) {
+            run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
+        }
+        for (Member member : run.exclusions.readmit(run.members.alive(), run.now)) {
+            links.forget(member.address);
+            // Its inventory brings back its place and its output.
+            run.members.invite(member.address, run.now);
+        }
+        // At most once a tick, so that all the workers of a machine make one announcement.
+        if (run.now >= nextAnnouncementMillis && !announced.equals(run.avoided)) {
+            nextAnnouncementMillis = run.now + run.members.aliveCount() / ANNOUNCED_A_MILLISECOND;
+            announced = new TreeSet<>(run.avoided);
+            run.members.broadcast(new Order.Avoid(run.name, List.copyOf(announced)));
+        }
+    }
+
+    /** Fails the run, and names a full disk if one may be the cause. */
+    void giveUp(String cause) {
+        if (diskFullCause.isEmpty()) {
+            run.fail(Kind.TRANSIENT, cause);
+        } else {
+            run.fail(Kind.DISK_FULL, cause + ". A disk was full " + diskFullCause);
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package reckon.schedule.policy;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A reader cannot hear a source, though the leader hears both. Moving the reader's task is cheap, so that comes first. If it
+ * happens again one end is excluded, or every later stage would wait for the same silence.
+ */
+public final class LinkJudge {
+    /** One end of a cut is among a few machines. If more miss more, the cluster is only slow, and moves would add work. */
+    private static final int MOST_ENDS_OF_CUTS = 3;
+
+    private static final int COMPLAINTS_WHEN_SLOW = 3;
+    private static final long MEMORY_MILLIS = 30_000;
+
+    /** @param exclusions how many it has behind it */
+    public record End(String address, String machine, int exclusions) {}
+
+    /**
+     * @param assignedMillis when the reader was given its attempt
+     * @param times how often that attempt has said so, with this time
+     * @param movedBefore whether the task has moved for this reason since a source was last excluded for it
+     */
+    public record Complaint(End reader, End source, long assignedMillis, int times, boolean movedBefore) {}
+
+    public enum Verdict {
+        /** The reader goes on asking. */
+        WAIT,
+        MOVE,
+        EXCLUDE_READER,
+        EXCLUDE_SOURCE
+    }
+
+    // When each machine was last named.
+    private final Map<String, Long> readers = new HashMap<>();
+    private final Map<String, Long> sources = new HashMap<>();
+
+    /** By reader, the machines that it could not hear. */
+    private final Map<String, Set<String>> unheard = new HashMap<>();
+
+    /** By source, the machines that could not hear it, and when each first said so. */
+    private final Map<String, Map<String, Long>> witnesses = new HashMap<>();
+
+    public Verdict judge(Complaint complaint, long now) {
+        End reader = complaint.reader();
+        End source = complaint.source();
+        int ends = Math.min(name(readers, reader, now), name(sources, source, now));
+        if (ends > MOST_ENDS_OF_CUTS && complaint.times() < COMPLAINTS_WHEN_SLOW) {
+            return Verdict.WAIT;
+        }
+        Set<String> missed = unheard.computeIfAbsent(reader.address(), _ -> new HashSet<>());
+        missed.add(source.machine());
+        // A worker whose links are still bad after its exclusion must not get a sound one excluded.
+        if (missed.size() > 1 || reader.exclusions() > source.exclusions()) {
+            return Verdict.EXCLUDE_READER;
+        }
+        return source.exclusions() > reader.exclusions() || isConfirmed(complaint, now) || complaint.movedBefore()
+                ? Verdict.EXCLUDE_SOURCE
+                : Verdict.MOVE;
+    }
+
+    /** Returns how many machines were named lately. */
+    private static int name(Map<String, Long> named, End end, long now) {
+        named.values().removeIf(millis -> now - millis > MEMORY_MILLIS);
+        named.put(end.machine(), now);
+        return named.size();
+    }
+
+    /** Attempts that waited side by side on one machine are one witness, and it may be the one that is cut off. */
+    private boolean isConfirmed(Complaint complaint, long now) {
+        Map<String, Long> machines =
+                witnesses.computeIfAbsent(complaint.source().address(), _ -> new HashMap<>());
+        Long earlierMillis = machines.putIfAbsent(complaint.reader().machine(), now);
+        return machines.size() > 1 || (earlierMillis != null && complaint.assignedMillis() >= earlierMillis);
+    }
+
+    /** The worker's exclusion has ended. */
+    public void forget(String address) {
+        unheard.remove(address);
+        witnesses.remove(address);
+    }
+}
