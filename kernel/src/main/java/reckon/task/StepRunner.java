@@ -133,7 +133,8 @@ final class StepRunner {
                 .findFirst()
                 .orElseThrow();
         Staging staging = Staging.open(task.attempt().run(), task.slot().scratch());
-        Staging.File file = staging.create(name, task.attempt().name());
+        Staging.File file =
+                staging.create(name, task.attempt().name(), task.attempt().task());
         created.add(file);
         BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
         files.add(new Computed.Written(file, TableFiles.write(task, table, all, file.path())));

@@ -136,7 +136,7 @@ final class Decisions implements AutoCloseable {
         for (StagePlan.Table table : active.plan().stages().tables()) {
             if (files.stream().noneMatch(file -> file.table().equals(table.name()))) {
                 try (Staging.File empty =
-                        Staging.open(active.settings(), scratch).create(table.name(), "empty")) {
+                        Staging.open(active.settings(), scratch).create(table.name(), "empty", 0)) {
                     TableFiles.writeEmpty(table, empty.path());
                     files.add(empty.finish(0));
                 }

@@ -63,8 +63,18 @@ final class Gateways {
     }
 
     <T> T call(String what, S3Store.Request<T> request) {
+        return call(what, anyTurn(), request);
+    }
+
+    /** At random, since every process picks on its own. */
+    static int anyTurn() {
+        return ThreadLocalRandom.current().nextInt();
+    }
+
+    /** @param turn consecutive ones go to the gateways in turn, at the first attempt */
+    <T> T call(String what, int turn, S3Store.Request<T> request) {
         for (int attempt = 1; ; attempt++) {
-            Gateway gateway = pick();
+            Gateway gateway = pick(attempt == 1 ? turn : anyTurn());
             try {
                 return request.send(gateway.client());
             } catch (S3Exception e) {
@@ -85,13 +95,12 @@ final class Gateways {
         }
     }
 
-    /** At random, since every process picks on its own. */
-    private Gateway pick() {
+    private Gateway pick(int turn) {
         long now = System.nanoTime();
         List<Gateway> sound =
                 all.stream().filter(one -> one.shunnedUntilNanos - now <= 0).toList();
         List<Gateway> choice = sound.isEmpty() ? all : sound;
-        return choice.get(ThreadLocalRandom.current().nextInt(choice.size()));
+        return choice.get(Math.floorMod(turn, choice.size()));
     }
 
     /**

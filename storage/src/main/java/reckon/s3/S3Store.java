@@ -206,11 +206,16 @@ public final class S3Store {
 
     /** The object appears whole or not at all. */
     public void upload(Path file, S3Address object) throws IOException {
-        uploads.upload(file, object);
+        upload(file, object, Gateways.anyTurn());
+    }
+
+    /** @param turn uploads with consecutive ones go to the gateways in turn */
+    public void upload(Path file, S3Address object, int turn) throws IOException {
+        uploads.upload(file, object, turn);
     }
 
     public void put(S3Address object, byte[] bytes) {
-        uploads.put(object, RequestBody.fromBytes(bytes));
+        uploads.put(object, RequestBody.fromBytes(bytes), Gateways.anyTurn());
     }
 
     /** Returns false if the object exists, which may be the work of this call's own first try. */

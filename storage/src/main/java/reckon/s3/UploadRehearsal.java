@@ -28,7 +28,7 @@ final class UploadRehearsal implements SdkHttpClient {
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
         RequestBody body = RequestBody.fromBytes(new byte[BYTES]);
         for (int i = 0; i < UPLOADS; i++) {
-            uploads.put(new S3Address("rehearsal", "table/" + i), body);
+            uploads.put(new S3Address("rehearsal", "table/" + i), body, i);
         }
     }
 

@@ -56,10 +56,10 @@ final class Uploads {
                 .build();
     }
 
-    void upload(Path file, S3Address object) throws IOException {
+    void upload(Path file, S3Address object, int turn) throws IOException {
         long size = Files.size(file);
         if (size <= partBytes) {
-            put(object, body(file, 0, size));
+            put(object, body(file, 0, size), turn);
             return;
         }
         for (int attempt = 1; ; attempt++) {
@@ -74,9 +74,9 @@ final class Uploads {
         }
     }
 
-    void put(S3Address object, RequestBody body) {
+    void put(S3Address object, RequestBody body, int turn) {
         PutObjectRequest request = request(object, body).build();
-        gateways.call("write " + object, client -> client.putObject(request, body));
+        gateways.call("write " + object, turn, client -> client.putObject(request, body));
     }
 
     /** A bucket with Object Lock takes nothing without a checksum. A store that does not know this header ignores it. */

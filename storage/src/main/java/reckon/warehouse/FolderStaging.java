@@ -29,7 +29,7 @@ final class FolderStaging implements Staging {
     }
 
     @Override
-    public File create(String table, String attempt) {
+    public File create(String table, String attempt, int task) {
         try {
             disk.createFolders(folder);
         } catch (IOException e) {

@@ -9,7 +9,7 @@ import reckon.s3.S3Store;
 /** Attempts write to the local disk, and upload each finished file under a name of its own. */
 record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) implements Staging {
     @Override
-    public File create(String table, String attempt) {
+    public File create(String table, String attempt, int task) {
         try {
             Disk.PLAIN.createFolders(folder);
         } catch (IOException e) {
@@ -18,7 +18,7 @@ record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) impl
         String name = Names.newFile(attempt);
         S3Address object = layout.data(runId).resolve(Names.ofTable(table) + "/" + name);
         return new LocalFile(Disk.PLAIN, folder.resolve(name), (path, rows) -> {
-            store.upload(path, object);
+            store.upload(path, object, task);
             return Tail.describe(path, table, object.toString(), rows);
         });
     }

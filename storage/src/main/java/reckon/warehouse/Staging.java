@@ -30,6 +30,10 @@ public interface Staging {
     /** The folder under which every {@link File#path} lies, for confining a database to it. */
     Path folder();
 
-    /** A new file at each call, whatever the arguments. */
-    File create(String table, String attempt);
+    /**
+     * A new file at each call, whatever the arguments.
+     *
+     * @param task spreads a stage's files evenly over a store's gateways. By chance the busiest would get a quarter more.
+     */
+    File create(String table, String attempt, int task);
 }

@@ -92,7 +92,7 @@ class S3StoreTest {
         try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 2 ? Fault.CUT_REQUEST : Fault.NONE)) {
             Gateways gateways = new Gateways(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
             new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, 5 << 20)
-                    .upload(Files.write(folder.resolve("file"), bytes), bucket.resolve("parts"));
+                    .upload(Files.write(folder.resolve("file"), bytes), bucket.resolve("parts"), 0);
             assertThat(proxy.requests).hasValue(1 + 3 + 1 + 1);
         }
         assertThat(contents("parts")).isEqualTo(bytes);

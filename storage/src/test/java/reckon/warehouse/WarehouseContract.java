@@ -205,7 +205,7 @@ abstract class WarehouseContract {
     void unfinishedFileAndTheWriteCheckLeaveNothing() throws IOException {
         warehouse().checkWritable();
         Staging staging = staging("run-1");
-        try (Staging.File file = staging.create("lines", "attempt")) {
+        try (Staging.File file = staging.create("lines", "attempt", 0)) {
             Files.writeString(file.path(), "half");
             assertThat(file.path()).startsWith(staging.folder());
         }
@@ -239,7 +239,7 @@ abstract class WarehouseContract {
     }
 
     static OutputFile stage(Staging staging, String table, String contents) throws IOException {
-        try (Staging.File file = staging.create(table, "attempt")) {
+        try (Staging.File file = staging.create(table, "attempt", 0)) {
             Files.writeString(file.path(), contents);
             return file.finish(1);
         }
