@@ -151,7 +151,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final class FromWorkers implements Receiver {
         private final Set<String> firstWorkers = new HashSet<>();
 
-        /** Workers knock on every coordinator, so those that may lead later rehearse too. */
+        /** Workers probe every coordinator, so those that may lead later rehearse too. */
         private synchronized void noteWorker(String address) {
             if (firstWorkers.size() < LARGE_CLUSTER_WORKERS
                     && firstWorkers.add(address)
@@ -168,11 +168,11 @@ public final class CoordinatorNode implements AutoCloseable {
 
         @Override
         public void onMessage(String from, Object message, List<byte[]> payloads) {
-            if (message instanceof Message.Knock knock) {
-                started.join().tellCoordinators(knock.from());
-                noteWorker(knock.from());
-                if (knock.stranded() && leadership.isEmpty()) {
-                    started.join().tellOfStranded(knock.from());
+            if (message instanceof Message.Probe probe) {
+                started.join().tellCoordinators(probe.from());
+                noteWorker(probe.from());
+                if (probe.stranded() && leadership.isEmpty()) {
+                    started.join().tellOfStranded(probe.from());
                 }
             }
             if (message instanceof Message report) {

@@ -59,7 +59,7 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
         services.majority().apply(new Command.NoOp());
         Member fresh = CoordinatorConfig.member(change.newId(), Address.parse(change.address()));
         Map<String, Boolean> done = await(services.majority().ledger().replace(change.oldId(), fresh));
-        // Workers that hear nothing now are told when they next knock.
+        // Workers that hear nothing now are told when they next probe.
         leadership
                 .get()
                 .scheduler()

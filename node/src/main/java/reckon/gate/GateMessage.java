@@ -6,7 +6,7 @@ import reckon.plan.WarehouseMark;
 import reckon.protocol.Message;
 import reckon.protocol.WorkerInfo;
 
-/** Either may be lost. A worker without a session goes on knocking, and each knock brings both again. */
+/** Either may be lost. A worker without a session goes on probing, and each probe brings both again. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface GateMessage {
     /**

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 public final class KeptOutWorkers {
     private static final Logger LOG = LoggerFactory.getLogger(KeptOutWorkers.class);
 
-    /** Several times the longest pause between a worker's knocks. */
+    /** Several times the longest pause between a worker's probes. */
     private static final Duration MEMORY = Duration.ofSeconds(5);
 
     private record Heard(GateMessage.KeptOut report, long nanos) {}

@@ -180,8 +180,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         switch (message) {
             case Message.FromWorker _ when gate.isShut() -> {}
             // Another leader would not help it.
-            case Message.Knock knock
-            when gate.isShut() -> transport.send(address, new Message.Knock(knock.from(), false));
+            case Message.Probe probe
+            when gate.isShut() -> transport.send(address, new Message.Probe(probe.from(), false));
             case PeerMessage.Ack _ -> transport.reply(address, message);
             // Workers use one lane between them, since each connection costs a handshake for every pair.
             case PeerMessage _, Message.Relay _ -> {

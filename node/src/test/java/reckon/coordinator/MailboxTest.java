@@ -9,7 +9,7 @@ import reckon.protocol.Message;
 import reckon.protocol.Report;
 
 class MailboxTest {
-    private static final Message KNOCK = new Message.Knock("worker", false);
+    private static final Message PROBE = new Message.Probe("worker", false);
 
     private final Mailbox mailbox = new Mailbox();
 
@@ -39,9 +39,9 @@ class MailboxTest {
     @Test
     void theReaderIsWokenOnceALookAndNeverForAHeartbeat() {
         assertThat(mailbox.put(heartbeat(0))).isFalse();
-        assertThat(mailbox.put(KNOCK)).isTrue();
-        assertThat(mailbox.put(KNOCK)).isFalse();
-        assertThat(mailbox.take()).containsExactly(heartbeat(0), KNOCK, KNOCK);
-        assertThat(mailbox.put(KNOCK)).isTrue();
+        assertThat(mailbox.put(PROBE)).isTrue();
+        assertThat(mailbox.put(PROBE)).isFalse();
+        assertThat(mailbox.take()).containsExactly(heartbeat(0), PROBE, PROBE);
+        assertThat(mailbox.put(PROBE)).isTrue();
     }
 }

@@ -22,7 +22,7 @@ final class Session {
     private static final long STRANDED_UNTIL_MILLIS = 20_000;
 
     final WorkerInfo worker;
-    private final Knocks knocks = new Knocks();
+    private final Probes probes = new Probes();
     private final WorkerEffects effects;
     private long clockMillis;
     private long now;
@@ -42,7 +42,7 @@ final class Session {
 
     Session(WorkerInfo worker, List<String> coordinators, WorkerEffects effects, long clockMillis) {
         this.worker = worker;
-        knocks.learn(coordinators);
+        probes.learn(coordinators);
         this.effects = effects;
         this.clockMillis = clockMillis;
     }
@@ -88,13 +88,13 @@ final class Session {
     }
 
     void learn(Message.Coordinators answer) {
-        knocks.learn(answer.addresses());
-        knocks.settled(answer.from());
+        probes.learn(answer.addresses());
+        probes.settled(answer.from());
     }
 
     void disconnected(String address) {
         open &= !address.equals(leader);
-        knocks.settled(address);
+        probes.settled(address);
     }
 
     void tick(Supplier<Report.Heartbeat> heartbeat) {
@@ -108,9 +108,9 @@ final class Session {
         open &= silentMillis < quietMillis + pace.silenceMillis();
         report(heartbeat.get());
         if (!open || silentMillis > quietMillis) {
-            knocks.due(open ? leader : "", pace.heartbeatMillis(), now)
+            probes.due(open ? leader : "", pace.heartbeatMillis(), now)
                     .forEach(coordinator ->
-                            effects.send(coordinator, new Message.Knock(worker.address(), isStranded())));
+                            effects.send(coordinator, new Message.Probe(worker.address(), isStranded())));
         }
     }
 

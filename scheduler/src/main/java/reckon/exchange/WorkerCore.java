@@ -59,7 +59,7 @@ public final class WorkerCore {
     public void receive(Message message, List<Page> pages, long nowMillis) {
         session.setClock(nowMillis);
         switch (message) {
-            case Message.Knock _, Message.Stranded _, Message.FromWorker _ -> {}
+            case Message.Probe _, Message.Stranded _, Message.FromWorker _ -> {}
             case Message.Coordinators members -> session.learn(members);
             case Message.Invite invite -> {
                 if (session.accept(invite)) {

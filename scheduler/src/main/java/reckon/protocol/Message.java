@@ -11,7 +11,7 @@ import java.util.List;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Message
-        permits Message.Knock,
+        permits Message.Probe,
                 Message.Stranded,
                 Message.Coordinators,
                 Message.Invite,
@@ -25,12 +25,12 @@ public sealed interface Message
      * @param stranded it has had no leader for longer than an election takes, but not yet for so long that every
      *     coordinator has been tried
      */
-    record Knock(String from, boolean stranded) implements Message {}
+    record Probe(String from, boolean stranded) implements Message {}
 
-    /** From a coordinator that a stranded worker knocked on, to the others, one of which may be a leader that is deaf. */
+    /** From a coordinator that a stranded worker probed, to the others, one of which may be a leader that is deaf. */
     record Stranded(String worker) implements Message {}
 
-    /** The present members, in answer to a knock and after a replacement: a worker's own list may be out of date. */
+    /** The present members, in answer to a probe and after a replacement: a worker's own list may be out of date. */
     record Coordinators(String from, List<String> addresses) implements Message {}
 
     record Invite(String leader, long term, long session, Order.Pulse pace) implements Message {}

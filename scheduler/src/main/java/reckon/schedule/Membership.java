@@ -89,14 +89,14 @@ final class Membership {
         lastAttempt = earlier.lastAttempt;
     }
 
-    void knocked(String address, long now) {
+    void probed(String address, long now) {
         speakingCount += members.containsKey(address) ? 0 : 1;
         Member member = members.computeIfAbsent(address, Member::new);
         if (!member.alive) {
             member.heartbeats.heard(false, now);
         }
         if (member.inSession && now - member.invitedMillis < speakingCount - FEW_WORKERS) {
-            // In a crowd this knock is older than the invitation. If not, it will be repeated.
+            // In a crowd this probe is older than the invitation. If not, it will be repeated.
             return;
         }
         if (member.inSession || member.session == 0) {
@@ -129,13 +129,13 @@ final class Membership {
         }
         if (member == null) {
             // Its session is with this coordinator's last term as leader.
-            knocked(message.from(), now);
+            probed(message.from(), now);
             return;
         }
         if (message.term() != term || message.session() != member.session) {
             if (!member.inSession && now - member.invitedMillis >= REINVITE_MILLIS) {
                 member.invitedMillis = now;
-                knocked(member.address, now);
+                probed(member.address, now);
             }
             return;
         }

@@ -129,8 +129,8 @@ public final class Scheduler {
 
     public void receive(Message message, long nowMillis) {
         setTime(nowMillis);
-        if (message instanceof Message.Knock knock) {
-            members.knocked(knock.from(), now);
+        if (message instanceof Message.Probe probe) {
+            members.probed(probe.from(), now);
         } else if (message instanceof Message.Stranded(String worker)) {
             stranded.heard(worker, now);
         } else if (message instanceof Message.FromWorker fromWorker) {

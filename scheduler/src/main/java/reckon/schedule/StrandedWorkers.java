@@ -11,7 +11,7 @@ final class StrandedWorkers {
     /** For so long after its election, the last new worker or its last offer, a leader stays. */
     private static final long PATIENCE_MILLIS = 2_000;
 
-    /** Longer than the pause between the knocks of one of 4,000 workers. */
+    /** Longer than the pause between the probes of one of 4,000 workers. */
     private static final long MEMORY_MILLIS = 1_800;
 
     private final Membership members;

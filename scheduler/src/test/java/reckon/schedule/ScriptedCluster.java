@@ -56,7 +56,7 @@ final class ScriptedCluster implements Effects {
 
     private void join(String worker, List<Report.Holding> holdings) {
         sessions.put(worker, new Session());
-        scheduler.receive(new Message.Knock(worker, false), now);
+        scheduler.receive(new Message.Probe(worker, false), now);
         tellHoldings(worker, holdings);
     }
 

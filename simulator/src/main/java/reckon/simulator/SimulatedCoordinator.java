@@ -61,13 +61,13 @@ final class SimulatedCoordinator extends Node {
 
     @Override
     void receive(Message message, List<SimulatedPage.Content> payloads) {
-        if (message instanceof Message.Knock knock) {
+        if (message instanceof Message.Probe probe) {
             simulation.network.send(
-                    this, knock.from(), new Message.Coordinators(address, Consensus.ADDRESSES), List.of());
+                    this, probe.from(), new Message.Coordinators(address, Consensus.ADDRESSES), List.of());
         }
-        if (message instanceof Message.Knock knock && knock.stranded() && leadership == null) {
+        if (message instanceof Message.Probe probe && probe.stranded() && leadership == null) {
             Consensus.ADDRESSES.forEach(
-                    other -> simulation.network.send(this, other, new Message.Stranded(knock.from()), List.of()));
+                    other -> simulation.network.send(this, other, new Message.Stranded(probe.from()), List.of()));
         }
         schedule(scheduler -> scheduler.receive(message, events.millis()));
     }

@@ -43,7 +43,7 @@ class OverloadTest {
     }
 
     @Test
-    void thousandsOfWorkersThatKnockAtOnceDoNotBuryTheLeader() {
+    void thousandsOfWorkersThatProbeAtOnceDoNotBuryTheLeader() {
         ClusterModel cluster = ClusterModel.of(1_000, 4, 1).withProcessors(4, Overheads.measured(1));
         Scenario night = new Scenario(cluster, new PlanBuilder().build(), 1);
         night.simulation.events.runUntil(() -> false, 8);

@@ -375,7 +375,7 @@ class RecoveryTest {
     }
 
     @Test
-    void aWorkerThatNoOtherHearsSitsOut() {
+    void aWorkerThatNoOtherHearsIsExcluded() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
                 .at(
                         0,

@@ -172,7 +172,7 @@ class RealMachinesTest {
             String self = faulty.transport.address();
             ports.subList(0, FOUNDERS.size())
                     .forEach(port ->
-                            faulty.transport.send(FROM_OUTSIDE + ":" + (port + 1), new Message.Knock(self, false)));
+                            faulty.transport.send(FROM_OUTSIDE + ":" + (port + 1), new Message.Probe(self, false)));
             Message.Invite invite = faulty.next(Message.Invite.class);
             String leader = FROM_OUTSIDE + ":" + Address.parse(invite.leader()).port();
             var inventory = new Report.Inventory(new WorkerInfo("faulty", "m", self, 1, 1, 1 << 30, 1, ""), List.of());

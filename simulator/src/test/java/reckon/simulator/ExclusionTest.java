@@ -10,7 +10,7 @@ import reckon.protocol.Message;
 import reckon.protocol.Order;
 
 /** A copy that beats a waiting attempt may show a broken link, but also a slow relay or a busy core. */
-class SittingOutTest {
+class ExclusionTest {
     private static final Overheads MEASURED = Overheads.measured(1_000);
 
     private static Scenario broadcasts(ClusterModel cluster) {
@@ -23,7 +23,7 @@ class SittingOutTest {
     }
 
     /** Runs the night, and returns the addresses of the workers that were avoided without having been lost. */
-    private static Set<String> sittingOut(Scenario night) {
+    private static Set<String> excluded(Scenario night) {
         Set<String> avoided = new TreeSet<>();
         Set<String> lost = new TreeSet<>();
         night.simulation.network.tap = (_, to, packet) -> {
@@ -44,7 +44,7 @@ class SittingOutTest {
     @Test
     void workersBelowASlowRelayKeepTheirPlace() {
         Scenario night = broadcasts(ClusterModel.of(64, 1, 1).withProcessors(1, MEASURED));
-        assertThat(sittingOut(night)).isEmpty();
+        assertThat(excluded(night)).isEmpty();
         assertThat(night.timeline())
                 .anyMatch(
                         attempt -> attempt.startedMillis() < 0 && attempt.note().equals("another attempt was first"));
@@ -52,7 +52,7 @@ class SittingOutTest {
 
     @Test
     void workersThatCompeteForACoreKeepTheirPlace() {
-        assertThat(sittingOut(broadcasts(ClusterModel.of(32, 4, 1).withProcessors(1, MEASURED))))
+        assertThat(excluded(broadcasts(ClusterModel.of(32, 4, 1).withProcessors(1, MEASURED))))
                 .isEmpty();
     }
 
@@ -66,7 +66,7 @@ class SittingOutTest {
                 (from, to) -> from instanceof SimulatedWorker && from.machine != deaf && to.machine == deaf,
                 Faults.FOR_GOOD);
 
-        assertThat(sittingOut(night))
+        assertThat(excluded(night))
                 .containsAll(deaf.workers.stream().map(worker -> worker.address).toList());
         assertThat(night.seconds()).isLessThan(broadcasts(cluster).run().seconds() + 12);
     }
