@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import reckon.plan.Edge;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
@@ -15,7 +16,7 @@ import reckon.protocol.RunShape.Spread;
 import reckon.protocol.RunShape.StageShape;
 import reckon.protocol.Topology;
 
-/** This worker is the home of a task that folds the blocks of two producers. */
+/** This worker is the home of a task that folds the blocks of two producers, and of one that only reads them. */
 class FoldingTest implements Fold.State {
     private static final int LARGE = 1 << 20;
     private static final RunShape SHAPE = new RunShape(
@@ -24,8 +25,9 @@ class FoldingTest implements Fold.State {
             List.of(new Peer("self", "a"), new Peer("peer", "b")),
             List.of(
                     new StageShape(2, List.of(), List.of(0), 0, List.of()),
-                    new StageShape(1, List.of(0), List.of(), 0, List.of(List.of(0)))),
-            List.of(new EdgeShape(0, List.of(1), 1, Spread.PARTITIONED, Edge.Mode.KEEP, false, false)),
+                    new StageShape(1, List.of(0), List.of(), 0, List.of(List.of(0))),
+                    new StageShape(1, List.of(0), List.of(), 0, List.of())),
+            List.of(new EdgeShape(0, List.of(1, 2), 1, Spread.PARTITIONED, Edge.Mode.KEEP, false, false)),
             Topology.FLAT);
 
     private final ScriptedWorker worker = new ScriptedWorker(SHAPE, 1);
@@ -38,7 +40,11 @@ class FoldingTest implements Fold.State {
     }
 
     private void assign(long attempt) {
-        worker.order(new Order.Assign("run", attempt, 1, 0, 0, true, List.of(new Order.Input(0, 100, null))));
+        assign(attempt, 1);
+    }
+
+    private void assign(long attempt, int stage) {
+        worker.order(new Order.Assign("run", attempt, stage, 0, 0, true, List.of(new Order.Input(0, 100, null))));
     }
 
     private void endStep(Fold.Outcome outcome) {
@@ -87,6 +93,23 @@ class FoldingTest implements Fold.State {
         Page again = worker.arrive(0, LARGE);
         assertThat(worker.jobs.getLast().folded()).isEmpty();
         assertThat(worker.jobs.getLast().unfolded(0, 0)).containsExactly(again, second);
+    }
+
+    /** The inbox lets go of its blocks after as many reads as they have readers, even if one reader ran twice. */
+    @Test
+    void blocksThatLeftTheInboxAndCameAgainAreNeitherFoldedTwiceNorMixedWithTheState() {
+        endStep(new Fold.Outcome.Took(this));
+        worker.arrive(1, 10);
+        endStep(new Fold.Outcome.Took(this));
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            assign(attempt, 2);
+            worker.core.finished(worker.jobs.getLast(), new TaskReport(0, List.of(), List.of(), List.of()), 1, 0);
+        }
+        List<Page> again = List.of(worker.arrive(0, LARGE), worker.arrive(1, 10));
+        assertThat(worker.steps).hasSize(2);
+        assign(3);
+        assertThat(worker.jobs.getLast().folded()).isEmpty();
+        assertThat(worker.jobs.getLast().unfolded(0, 0)).isEqualTo(again);
     }
 
     @Test

@@ -197,12 +197,9 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         double seconds = simulation.meanSeconds(tasks.plan.stages().get(step.stage()))
                 * tasks.foldingShare(
                         step.stage(), pages.stream().mapToLong(Page::bytes).sum());
-        after(
-                0,
-                () -> compute(seconds, () -> false, () -> {
-                    Fold.Outcome outcome = folds.fold(step, pages, simulation.foldFate.apply(this, step));
-                    core.folded(step, outcome, events.millis());
-                }));
+        // The state changes as the step begins, so that a job which takes it too early counts these pages twice.
+        Fold.Outcome outcome = folds.fold(step, pages, simulation.foldFate.apply(this, step));
+        after(0, () -> compute(seconds, () -> false, () -> core.folded(step, outcome, events.millis())));
     }
 
     @Override
