@@ -103,7 +103,7 @@ expect() {
     --seed "$seed" --share "$share" --store "s3://$audit" --dir "$dir/audit" ${NIGHT_HARD:+--hard} "$@"
   if [[ $share == 0/* && ${#audit_stores[@]} -gt 0 ]]; then
     s3 -f -o "$dir/expected.parquet" "${audit_gateways[0]}/$result"
-    s3 -f -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' -T "$dir/expected.parquet" "${gateways[0]}/$result"
+    s3 -f -T "$dir/expected.parquet" "${gateways[0]}/$result"
   fi
 }
 
