@@ -2,12 +2,14 @@ package reckon.output;
 
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.snappy.SnappyCompressor;
+import io.airlift.compress.v3.zstd.ZstdCompressor;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.ByteOutput;
+import reckon.columns.Divisor;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.columns.WordTable;
@@ -21,13 +23,18 @@ final class ChunkWriter {
 
     private static final int MOST_DELTA_BITS = 56;
 
+    /** Differences that are all multiples of this waste so many bits that zstd is worth its time. */
+    private static final long LEAST_WASTEFUL_DIVISOR = 1 << 16;
+
     private final Compressor snappy = SnappyCompressor.create();
+    private final Compressor zstd = ZstdCompressor.create();
     private final ByteOutput page = new ByteOutput();
     private final ByteOutput levels = new ByteOutput();
     private final ByteOutput stored = new ByteOutput();
     private byte[] compressed = new byte[0];
     private long plainBytes;
     private int dictionaryBytes;
+    private boolean usesZstd;
     private Chunk.@Nullable Range range;
 
     /** The pages of the last chunk. */
@@ -40,6 +47,7 @@ final class ChunkWriter {
         stored.clear();
         plainBytes = 0;
         dictionaryBytes = 0;
+        usesZstd = false;
         range = null;
         boolean[] nulls = vector.nulls();
         int[] present = nulls == null
@@ -63,6 +71,7 @@ final class ChunkWriter {
                 name,
                 type,
                 encoding,
+                usesZstd,
                 rows,
                 rows - count,
                 range,
@@ -120,7 +129,9 @@ final class ChunkWriter {
             Encodings.fixed(values, count, bytes, page);
             return Encodings.PLAIN;
         }
-        Encodings.deltas(values, count, page);
+        // Such as microseconds that are whole seconds.
+        usesZstd = Divisor.common(values, 0, count, lowest).value() >= LEAST_WASTEFUL_DIVISOR;
+        Encodings.deltas(values, count, usesZstd, page);
         return Encodings.DELTA_BINARY_PACKED;
     }
 
@@ -189,9 +200,10 @@ final class ChunkWriter {
     }
 
     private void store(ByteOutput content, int pageType, Consumer<ThriftOutput> details) {
-        int room = snappy.maxCompressedLength(content.size());
+        Compressor codec = usesZstd ? zstd : snappy;
+        int room = codec.maxCompressedLength(content.size());
         compressed = compressed.length < room ? new byte[room] : compressed;
-        int length = snappy.compress(content.array(), 0, content.size(), compressed, 0, compressed.length);
+        int length = codec.compress(content.array(), 0, content.size(), compressed, 0, compressed.length);
         CRC32 checksum = new CRC32();
         checksum.update(compressed, 0, length);
         int start = stored.size();

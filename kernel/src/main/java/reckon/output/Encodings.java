@@ -48,19 +48,24 @@ final class Encodings {
         out.fixed(value, Math.ceilDiv(bits, 8));
     }
 
-    /** At least one value. The differences between their differences must not overflow. */
-    static void deltas(long[] values, int count, ByteOutput out) {
+    /**
+     * At least one value. The differences between their differences must not overflow.
+     *
+     * @param wholeBytes each difference takes whole bytes, so that a codec can see those that repeat
+     */
+    static void deltas(long[] values, int count, boolean wholeBytes, ByteOutput out) {
         out.unsigned(BLOCK_VALUES);
         out.unsigned(BLOCK_VALUES / MINIBLOCK_VALUES);
         out.unsigned(count);
         out.signed(values[0]);
         long[] deltas = new long[BLOCK_VALUES];
         for (int from = 1; from < count; from += BLOCK_VALUES) {
-            deltaBlock(values, from, Math.min(BLOCK_VALUES, count - from), deltas, out);
+            deltaBlock(values, from, Math.min(BLOCK_VALUES, count - from), wholeBytes, deltas, out);
         }
     }
 
-    private static void deltaBlock(long[] values, int from, int length, long[] deltas, ByteOutput out) {
+    private static void deltaBlock(
+            long[] values, int from, int length, boolean wholeBytes, long[] deltas, ByteOutput out) {
         long least = Long.MAX_VALUE;
         for (int i = 0; i < length; i++) {
             deltas[i] = values[from + i] - values[from + i - 1];
@@ -74,7 +79,7 @@ final class Encodings {
             for (int i = 0; i < MINIBLOCK_VALUES; i++) {
                 used |= deltas[miniblock * MINIBLOCK_VALUES + i] - least;
             }
-            widths[miniblock] = bitsOf(used);
+            widths[miniblock] = wholeBytes ? Math.ceilDiv(bitsOf(used), Byte.SIZE) * Byte.SIZE : bitsOf(used);
             out.fixed(widths[miniblock], 1);
         }
         for (int miniblock = 0; miniblock < widths.length; miniblock++) {
