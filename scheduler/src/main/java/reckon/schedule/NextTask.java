@@ -1,7 +1,6 @@
 package reckon.schedule;
 
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import reckon.schedule.policy.Cost;
 import reckon.schedule.policy.WorkStealing;
@@ -23,11 +22,16 @@ final class NextTask implements WorkStealing.Queued<Task> {
         if (member.speed.isSlow()) {
             return best;
         }
-        for (Collection<Task> cheapToMove : List.of(backlog.onMachine(member.info.machine()), backlog.light())) {
-            Task other = mostDelayed(cheapToMove, member);
-            best = best == null || (other != null && priority(other) < priority(best)) ? other : best;
+        // Only a few machines have a file. Were its task taken only at the end, they might all be busy by then.
+        Task onDisk = mostDelayed(backlog.onMachine(member.info.machine()), member);
+        if (best == null || (onDisk != null && priority(onDisk) <= priority(best))) {
+            best = onDisk;
         }
-        if (best != null) {
+        Task light = mostDelayed(backlog.light(), member);
+        if (best == null || (light != null && priority(light) < priority(best))) {
+            best = light;
+        }
+        if (best != null || !member.hasFreeSlot()) {
             return best;
         }
         Task heavy = mostDelayed(backlog.heavy(), member);

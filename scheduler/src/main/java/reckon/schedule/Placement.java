@@ -169,7 +169,7 @@ final class Placement {
         }
         // One more than its slots saves a round trip, but near a stage's end it would wait while other workers idle.
         boolean hasPlenty = backlog.sizeAt(member) > member.info.slots();
-        return !member.hasQueue() && hasPlenty && assignIfAllowed(backlog.firstOwn(member), member);
+        return !member.hasQueue() && hasPlenty && assignIfAllowed(next.of(member), member);
     }
 
     private boolean isOpenTo(Member member) {
