@@ -1,27 +1,15 @@
 package reckon.cli;
 
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 import reckon.client.Client;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import tools.jackson.databind.JsonNode;
 
 @Command(name = "output", description = "Prints the folder of a published run, or its files on an object store.")
-final class OutputCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "K", description = "The run's key.")
-    String key;
-
-    @Mixin
-    ClusterOptions cluster;
-
-    @Mixin
-    Printer printer;
-
+final class OutputCommand extends KeyCommand {
     @Override
     public Integer call() throws IOException {
         JsonNode output = cluster.with(ClusterOptions.PATIENCE, client -> client.get(Client.runPath(key) + "/output"))

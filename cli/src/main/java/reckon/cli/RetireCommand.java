@@ -2,11 +2,8 @@ package reckon.cli;
 
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import reckon.client.Client;
 import tools.jackson.databind.JsonNode;
 
@@ -14,20 +11,11 @@ import tools.jackson.databind.JsonNode;
         name = "retire",
         description =
                 "Deletes a published run's files, after the runs that are reading them. Its key and numbers stay used.")
-final class RetireCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "K", description = "The run's key.")
-    String key;
-
+final class RetireCommand extends KeyCommand {
     @Option(
             names = "--forget",
             description = "Also if pipelines read its tables through published/. They could bill those rows again.")
     boolean forget;
-
-    @Mixin
-    ClusterOptions cluster;
-
-    @Mixin
-    Printer printer;
 
     @Override
     public Integer call() throws IOException {

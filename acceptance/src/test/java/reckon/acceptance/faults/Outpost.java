@@ -157,9 +157,21 @@ final class Outpost implements AutoCloseable {
         return submit(key, BILL, Map.of("series", series, "file", key + ".csv"));
     }
 
+    /** Under the naive plan, so that even a small run has rounds. */
     JsonNode submit(String key, String sql, Map<String, String> variables) {
         return client().post(
-                        "/v1/runs", Map.of("key", key, "sql", sql, "input", input.toString(), "variables", variables));
+                        "/v1/runs",
+                        Map.of(
+                                "key",
+                                key,
+                                "sql",
+                                sql,
+                                "input",
+                                input.toString(),
+                                "variables",
+                                variables,
+                                "plan",
+                                "naive"));
     }
 
     /** Returns the first number. */
