@@ -1,4 +1,4 @@
-"""Writes the input of the cases that start with parquet-, with pyarrow, Polars, DuckDB and Spark."""
+"""Writes the input of the cases named parquet-*, with pyarrow, Polars, DuckDB and Spark."""
 
 import datetime
 import shutil
@@ -30,6 +30,7 @@ int96 = {"use_deprecated_int96_timestamps": True}
 write("instants/a1", pa.list_(pa.struct([("t", nanos)])), [[{"t": late}, None], None], **int96)
 write("instants/a2", pa.list_(pa.struct([("t", nanos)])), [[{"t": late}]])
 write("instants/b", nanos, [1], **int96)
+write("instants/b2", pa.list_(nanos), [[1]], **int96)
 write("instants/c", pa.map_(pa.string(), nanos), [[("k", 1001)]])
 write("instants/d1", pa.timestamp("ns"), [1])
 write("instants/d2", pa.timestamp("us"), [1])

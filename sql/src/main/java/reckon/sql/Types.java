@@ -49,7 +49,7 @@ public final class Types {
     }
 
     /** The same type with other types in it. */
-    static Type withChildren(Type type, List<Type> children) {
+    public static Type withChildren(Type type, List<Type> children) {
         return switch (type.kind()) {
             case LIST -> Type.listOf(children.getFirst());
             case ARRAY ->
@@ -131,7 +131,7 @@ public final class Types {
                 : struct(Lists.map(fields, field -> Nodes.text(field, "first")), types);
     }
 
-    private static Type struct(List<String> names, List<Type> fields) {
+    public static Type struct(List<String> names, List<Type> fields) {
         List<String> spellings = IntStream.range(0, fields.size())
                 .mapToObj(
                         i -> Sql.identifier(names.get(i)) + " " + fields.get(i).sql())

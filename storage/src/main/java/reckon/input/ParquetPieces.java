@@ -88,7 +88,7 @@ final class ParquetPieces implements Pieces {
                         + Sql.commas(
                                 wanted,
                                 column -> converted(column, groups.getFirst().calendar())) + " FROM "
-                        + table(path, first, end),
+                        + table(path, first, end, Conversion.READER_OPTIONS),
                 wanted.stream().map(StoredColumn::type).toList());
     }
 
@@ -111,7 +111,8 @@ final class ParquetPieces implements Pieces {
                         footer.groups().subList(piece, end),
                         wanted.stream().map(footer.columns()::get).toList()),
                 piece,
-                end);
+                end,
+                "");
     }
 
     private Path localPath(List<RowGroup> groups, List<ParquetColumn> columns) {
@@ -121,11 +122,11 @@ final class ParquetPieces implements Pieces {
     }
 
     /** The file's columns in their order as c0, c1 and so on. Only those of the local path may be read. */
-    private String table(Path path, int first, int end) {
+    private String table(Path path, int first, int end, String options) {
         String names =
                 Sql.commas(IntStream.range(0, footer.columns().size()).boxed().toList(), place -> "c" + place);
         String reader = "read_parquet(" + Sql.literal(Glob.escape(path.toString()))
-                + Layout.arguments(pin.layout().options()) + ") AS stored(" + names + ")";
+                + Layout.arguments(pin.layout().options()) + options + ") AS stored(" + names + ")";
         long rows = rowsBefore(end) - rowsBefore(first);
         if (rows == footer.rows()) {
             return reader;

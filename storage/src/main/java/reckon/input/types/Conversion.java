@@ -10,9 +10,13 @@ import reckon.parquet.ParquetColumn;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
+import reckon.sql.Types;
 
 /** SQL that turns what DuckDB reads from a Parquet column into a type that it fits, exactly or not at all. */
 public final class Conversion {
+    /** What DuckDB's reader must be given, or it drops an INT96's nanoseconds unseen. */
+    public static final String READER_OPTIONS = ", int96_as = 'struct'";
+
     /** From here on a DOUBLE stands for several whole numbers. */
     private static final long FIRST_INEXACT_DOUBLE = 1L << 53;
 
@@ -75,7 +79,7 @@ public final class Conversion {
     }
 
     private String struct(String value, Type from, Type to) {
-        List<String> names = NestedTypes.fieldNames(to);
+        List<String> names = Types.fieldNames(to);
         List<String> keys = NestedTypes.fieldKeys(to);
         List<String> fields = new ArrayList<>();
         to.children().forEach(type -> fields.add(cast("NULL", type)));
@@ -94,25 +98,24 @@ public final class Conversion {
 
     /** What the writer meant, in the stored type. */
     private String meant(String value, Leaf leaf, Type type) {
-        OptionalLong agreed = calendar.agreesFrom(leaf);
-        String sure = value;
-        if (agreed.isPresent()) {
-            String count = leaf == Leaf.DATE ? value + " - DATE '1970-01-01'" : "epoch_us(" + value + ")";
-            sure = unless(
-                    count + " < " + agreed.getAsLong(),
-                    value,
-                    "is in Spark's legacy calendar. Write the file again with Spark's rebase modes set to CORRECTED");
-        }
-        return switch (leaf) {
-            case ORDINARY, NOTHING, DATE, INSTANT -> sure;
-            case INT96 -> {
-                onlyCasts = false;
-                yield "make_timestamptz(epoch_us(" + sure + "))";
-            }
-            case NANOSECOND_INSTANT, NANOSECOND_TIME -> cast(inMicroseconds(sure, type), type);
+        String exact = switch (leaf) {
+            case ORDINARY, NOTHING, DATE, INSTANT -> value;
+            case INT96 ->
+                "make_timestamptz(epoch_us(%s['date'] + %s))"
+                        .formatted(value, cast(inMicroseconds(value + "['time']", type), Type.of(Kind.TIME)));
+            case NANOSECOND_INSTANT, NANOSECOND_TIME -> cast(inMicroseconds(value, type), type);
             case WIDE_DECIMAL ->
                 unless(value + " IS NOT NULL", value, "has more than 38 digits. Export it as a narrower decimal");
         };
+        OptionalLong agreed = calendar.agreesFrom(leaf);
+        if (agreed.isEmpty()) {
+            return exact;
+        }
+        String count = leaf == Leaf.DATE ? exact + " - DATE '1970-01-01'" : "epoch_us(" + exact + ")";
+        return unless(
+                count + " < " + agreed.getAsLong(),
+                exact,
+                "is in Spark's legacy calendar. Write the file again with Spark's rebase modes set to CORRECTED");
     }
 
     /** The few pairs that fit only value by value. */

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
+import reckon.sql.Types;
 
 /**
  * Which types hold every value of which others. Stock DuckDB casts each file to the first one's types, and so rounds
@@ -82,7 +83,7 @@ public final class Widening {
                                                     .toList())
                                             .toList(),
                                     union)
-                            .map(children -> NestedTypes.withChildren(first, children));
+                            .map(children -> Types.withChildren(first, children));
         }
         int scale = types.stream().mapToInt(Type::scale).max().orElse(0);
         int digits = types.stream().mapToInt(Widening::wholeDigits).max().orElse(0) + scale;
@@ -102,7 +103,7 @@ public final class Widening {
         SequencedMap<String, List<Type>> fields = new LinkedHashMap<>();
         List<String> names = new ArrayList<>();
         for (Type struct : structs) {
-            List<String> own = NestedTypes.fieldNames(struct);
+            List<String> own = Types.fieldNames(struct);
             List<String> keys = NestedTypes.fieldKeys(struct);
             for (int i = 0; i < keys.size(); i++) {
                 if (!fields.containsKey(keys.get(i))) {
@@ -112,7 +113,7 @@ public final class Widening {
                         .add(struct.children().get(i));
             }
         }
-        return commonOfEach(fields.values(), union).map(children -> NestedTypes.struct(names, children));
+        return commonOfEach(fields.values(), union).map(children -> Types.struct(names, children));
     }
 
     private static Optional<List<Type>> commonOfEach(Collection<List<Type>> children, boolean union) {
