@@ -1,0 +1,59 @@
+# Exact Parquet and folders
+
+## The problem
+
+0.2.0 took DuckDB as the definition of a Parquet value, and its tests compared with DuckDB. So they could not see where
+DuckDB is wrong: a decimal of 76 digits became a DOUBLE, Spark's INT96 became a local time and moved a shipment to another
+day, and Spark's legacy 0001-01-01 became a day before Christ. Likewise a folder's `_temporary` was billed twice, and a
+folder key replaced the column that a file stored. The judge is now the value that the writer was given.
+
+## Who reads a column
+
+| Option | |
+|---|---|
+| As before: if one wanted column needs DuckDB, it reads them all | A decimal would be exact alone and wrong beside a list, and no checksum is verified |
+| Our reader learns nesting | The most code, for columns that the main job does not have. Not built. |
+| **Each column to its reader, side by side** (`MixedRows`) | Chosen. Flat columns have one meaning. The two must agree on the number of rows, which is a check for free. |
+
+For DuckDB's columns, `Checksums` first walks the pages, and `Conversion` writes SQL that goes down to each leaf and
+converts it or raises. It needs to know each leaf's meaning, which the footer has and DuckDB's type has lost.
+
+## Choices where the format is silent
+
+| Question | Chosen | What lost |
+|---|---|---|
+| Is INT96 an instant? | Always, as Spark and Hive read it | Asking pyarrow's stored schema. One column would then change its type with the writer, and such files are written for Spark. |
+| Legacy calendar | Rebased, with the zone in the footer | Refusing: 0001-01-01 is a common "always". Columns that DuckDB reads are refused if they have an early value, so the calendar is written once. |
+| Microseconds beside nanoseconds | Microseconds, each value checked | Nanoseconds end in 2262. Choosing by the footers' bounds would need every row group at admission. |
+| Decimals over 38 digits | `DECIMAL(38,s)`, each value checked | Refusing the column: BigQuery's BIGNUMERIC is `(76,38)` whatever it holds |
+| A stored column and a folder key of its name | The stored one | Comparing them on every row: a TIMESTAMP under `day=` differs rightly, and the stored value is the answer wherever they agree |
+| Another kind of file in a folder | Refused by name, but for notes, checksums and markers | Reading all, as Spark does: `b.csv.tmp` would be billed. A glob is the way on. |
+| A file of a Delta table, named in full | Read | Refusing would leave no way to look at one |
+
+## The hunt
+
+Each file went through a real cluster in Berlin's zone, and its output was compared with the values written.
+
+| Files | Exact | Refused by name | Wrong |
+|---|---|---|---|
+| 3 × 384 from pyarrow, Polars and DuckDB: 48 types, flat and in five nestings, with random encodings, codecs and page versions | 1,064 | 85 | 3, by the writer |
+| 401 pairs of files with different types | 200 | 201 | 0 |
+| 30 from Spark 4.1 in LEGACY mode: ten zones, three kinds of instant, 6,000 values each, against Spark's own reading | 27 | 3 | 0, after one fix |
+
+- The refusals of the first row are nested decimals over 38 digits, and BYTE_STREAM_SPLIT of fixed-length values where DuckDB
+  must read them: nested, in Brotli, or of a type that we leave to it. The three of Spark are in Hadoop's LZ4.
+- The three wrong ones came from DuckDB 1.5.1. Twice it wrote a nanosecond time as text. Once the file had other bytes than
+  its Arrow input, and pyarrow read it as we did.
+- The fix: Samoa had 4 July 1892 twice, and Spark takes the later one.
+- Of 13,680 single bits flipped in page headers, which no checksum covers, one changed rows unnoticed: a nested page's count of
+  values. That count is now compared with the footer's. Then 10,000 seeds of `DamagedParquetTest` on each of three files found none.
+- Reading the code found the last: DuckDB drops the nanoseconds of an INT96 unless it is asked for a struct.
+
+Left: DuckDB reads a list of one-field structs in Spark's legacy layout as a list of that field. A footer has no checksum, nor
+have the pages of pyarrow, Polars and DuckDB by default, so damage there can pass.
+
+## Cost
+
+A night of 40M events in 902 files, two workers of two slots, before and after "Read Parquet and folder keys exactly, and
+bound samples and footers" (785fd54), in turns on a machine with a load of 40 on 32 cores. The medians of eight warm runs were
+1.99 and 1.92 s, with a range of 1.7 to 2.6 s, which shows no difference. A flat column pays one test for each window.
