@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
+import reckon.plan.PlanningThread;
 
 /**
  * Groups operators into stages. Each joins the stages of its inputs, unless that stage would then wait for itself; its
@@ -29,12 +30,12 @@ final class StageCutter {
         /** Nodes whose rows reach it through an exchange. */
         private final Set<Node> senders = new LinkedHashSet<>();
 
-        private Group(int tasks) {
-            this.tasks = tasks;
-        }
+        private boolean scans;
 
-        private boolean scans() {
-            return nodes.stream().anyMatch(Node::isScan);
+        private Group(Node first) {
+            tasks = first.tasks();
+            scans = first.isScan();
+            nodes.add(first);
         }
     }
 
@@ -62,8 +63,8 @@ final class StageCutter {
     }
 
     private void add(Node node) {
-        Group home = new Group(node.tasks());
-        home.nodes.add(node);
+        PlanningThread.checkpoint();
+        Group home = new Group(node);
         groups.put(node, home);
         List<Node> mates = new ArrayList<>();
         for (Node input : node.inputs()) {
@@ -94,7 +95,7 @@ final class StageCutter {
     }
 
     private boolean shouldMerge(Group earlier, Group later) {
-        if (earlier.equals(later) || earlier.tasks != later.tasks || (earlier.scans() && later.scans())) {
+        if (earlier.equals(later) || earlier.tasks != later.tasks || (earlier.scans && later.scans)) {
             return false;
         }
         return !mustFollow(later, earlier) && !mustFollow(earlier, later) && !wouldDelay(earlier, later);
@@ -131,7 +132,7 @@ final class StageCutter {
         boolean waitsLonger =
                 producers(later).stream().anyMatch(group -> !group.equals(earlier) && depth(group, depths) >= depth);
         return waitsLonger
-                && (earlier.scans()
+                && (earlier.scans
                         || earlier.nodes.stream()
                                 .flatMap(node -> needs.readers(node).stream())
                                 .anyMatch(Node::isExchange));
@@ -139,6 +140,7 @@ final class StageCutter {
 
     private void merge(Group kept, Group dissolved) {
         kept.nodes.addAll(dissolved.nodes);
+        kept.scans |= dissolved.scans;
         kept.senders.addAll(dissolved.senders);
         kept.neighbours.addAll(dissolved.neighbours);
         dissolved.nodes.forEach(node -> groups.put(node, kept));
