@@ -211,6 +211,6 @@ Keys with `*`, `[`, `=`, `/` or a leading dot, and six nights sent at once, bill
   deadline of 60 s. Without NULLs, as a whole `WHERE`, or as `EXISTS`, it took 0.2 s. A hash join for each pattern of NULLs would mend it.
 - A CSV file of text alone whose lines all end in a delimiter has no header unless `header = true` says so, as in stock DuckDB.
 - `typeof(NULL)` is `INTEGER`. A recursive CTE with `USING KEY` can be refused with DuckDB's own internal message.
-- `reckon reference` is DuckDB 2.0 as it is, with its [fault in joins of arrays](#sweeps-beside-the-generator).
+- `reckon reference` shared DuckDB 2.0's [fault in joins of arrays](#sweeps-beside-the-generator), and [now refuses them](published-types.md#left).
 - Two conditions of one `WHERE` over a comma join have no order, so one cannot guard a cast in the other.
 - Numbers are not followed through a statement that runs whole; such a run fails unless another table shows them.
