@@ -165,6 +165,7 @@ final class Billing {
                                 .sorted()
                                 .toList()),
                 hashOf(List.of(source.spec().options(), text ? request.timeZone() : "")),
+                small ? null : RowSampler.filesOf(source),
                 RowSample.NONE));
     }
 

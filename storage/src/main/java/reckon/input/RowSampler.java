@@ -2,6 +2,7 @@ package reckon.input;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class RowSampler {
     /** A task reports so many times its share of a sketch, so that thousands of them send the leader little. */
     private static final int SPARE = 3;
 
+    private static final long STRETCH_ROWS = 1 << 15;
     private static final int NAME_DIGITS = 12;
     private static final Set<Type.Kind> INTEGERS =
             EnumSet.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT);
@@ -91,6 +93,18 @@ public final class RowSampler {
                 .map(field -> Layout.keyOf(field.name()))
                 .sorted()
                 .collect(joining(",")));
+    }
+
+    /** Stretches of rows, each known by its file's size and fingerprint. It needs no scan, and ignores names. */
+    public static Sketch filesOf(Source source) {
+        SmallestHashes smallest = new SmallestHashes(RowSample.COLUMN_HASHES);
+        for (Source.PinnedFile file : source.files()) {
+            long first = Hashes.mix(file.bytes() + ((long) file.fingerprint().hashCode() << Integer.SIZE));
+            long[] stretches = new long[(int) Math.ceilDiv(file.rows(), STRETCH_ROWS)];
+            Arrays.setAll(stretches, stretch -> Hashes.mix(first + stretch));
+            smallest.add(stretches);
+        }
+        return smallest.sketch();
     }
 
     static Optional<RowSampler> ifAsked(Source source, List<Split> splits, List<Column> columns) {

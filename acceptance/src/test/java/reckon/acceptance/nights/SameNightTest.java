@@ -182,6 +182,10 @@ class SameNightTest {
         office.write("large/a.parquet", wide.formatted(events(0, 4_100_000)));
         sql = sql.replace("events/", "large/");
         office.publish("first", sql);
+        office.write("large/late.parquet", wide.formatted(events(9_000_000, 9_000_100)));
+        office.assertBilled("""
+                CREATE TABLE other AS SELECT next_number('$own-E0', row_number() OVER ()), last
+                FROM (SELECT max(id) AS last FROM read_parquet('large/*.parquet'));""");
         office.write("large/a.parquet", wide.formatted(events(100_000, 4_200_000)));
         office.assertBilled(sql);
         office.assertBilled(sql.replace("max(seen)", "sum(weight)"));

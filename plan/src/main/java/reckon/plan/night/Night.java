@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a run bills, as far as the ledger needs it to refuse a second bill. Admission settles all but the samples, which
@@ -36,15 +37,30 @@ public record Night(
      * @param fields a hash of the names of its columns
      * @param types a hash of their types in the files, where CSV has only text
      * @param reading a hash of what turns its bytes into values, such as a format of dates
+     * @param files of its rows, each known only by its file's fingerprint and its place there; for a large source
      */
-    public record Billed(int source, String name, String fields, String types, String reading, RowSample sample) {
+    public record Billed(
+            int source,
+            String name,
+            String fields,
+            String types,
+            String reading,
+            @Nullable Sketch files,
+            RowSample sample) {
         private boolean mostlyShares(Billed other) {
             Optional<Boolean> whole = sample.sharesWholeRows(other.sample);
             if (whole.isPresent() && (whole.get() || (fields.equals(other.fields) && types.equals(other.types)))) {
                 return whole.get();
             }
             // The events have the same values as the customers in the column that joins them.
-            return isKindOf(other) && sample.sharesWhatIsRead(other.sample);
+            return isKindOf(other) && sample.sharesWhatIsRead(other.sample).orElseGet(() -> sharesFiles(other));
+        }
+
+        /** For pipelines that read no column in common. */
+        private boolean sharesFiles(Billed other) {
+            return files != null
+                    && other.files != null
+                    && files.overlap(other.files).isMost();
         }
 
         private boolean selectsOtherRows(Billed other) {
@@ -70,6 +86,7 @@ public record Night(
                     billed.fields(),
                     billed.types(),
                     billed.reading(),
+                    billed.files(),
                     sampled.isEmpty() ? sample : sample.brief()));
         }
         return new Night(

@@ -41,15 +41,19 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
 
     /**
      * By rows if both were scanned for the same columns. If not, or if one's filters passed so few rows that little can be
-     * compared, the single columns that both have count too.
+     * compared, the single columns that both have count too. Empty if that does not tell either.
      */
-    boolean sharesWhatIsRead(RowSample other) {
+    Optional<Boolean> sharesWhatIsRead(RowSample other) {
         List<Overlap> evidence = new ArrayList<>(overlaps(scanned, other.scanned, 1));
         if (evidence.isEmpty() || !evidence.stream().allMatch(Overlap::isAmple)) {
             evidence.addAll(overlaps(columns, other.columns, LEAST_VALUES));
         }
-        return evidence.stream().noneMatch(Overlap::isLittle)
-                && evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost();
+        if (evidence.stream().anyMatch(Overlap::isLittle)) {
+            return Optional.of(false);
+        }
+        return Optional.of(true)
+                .filter(_ ->
+                        evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost());
     }
 
     /** Whether the same scans were made of both, and their filters let no row through twice. */

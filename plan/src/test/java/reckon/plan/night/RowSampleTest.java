@@ -11,8 +11,8 @@ class RowSampleTest {
     /** If every task meets the same values, all report the same few hashes. */
     @Test
     void aColumnOfManyValuesCountsHoweverFewOfItsHashesWereReported() {
-        assertThat(column(8, 1_000_000).sharesWhatIsRead(column(64, 1_000_000))).isTrue();
-        assertThat(column(8, 10).sharesWhatIsRead(column(8, 10))).isFalse();
+        assertThat(column(8, 1_000_000).sharesWhatIsRead(column(64, 1_000_000))).contains(true);
+        assertThat(column(8, 10).sharesWhatIsRead(column(8, 10))).isEmpty();
     }
 
     private static RowSample column(int hashes, long values) {
