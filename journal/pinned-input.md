@@ -22,9 +22,7 @@ invoices. Small tables are the ones that people correct, so a Parquet file of up
 CSV file is. On a night of a million events, 885 of the 900 files are that small, and hold 61 MB. Pinning them from the
 page cache took 46 and 38 ms, against 47 and 35 ms by footers (medians of 41, two trials, on a busy machine).
 
-For larger files the gap stays. To refuse a repeated key whose files were written after its admission would close it, but
-would also refuse every night that was merely copied again. Corrected input under a new key is never lost: at worst it
-is taken for the billed night, and needs `--again`.
+For larger files, [hashes of what the scans read](same-night.md#a-repeated-key-hashes-of-what-was-read) close the gap.
 
 ## Files with different columns
 

@@ -1,0 +1,95 @@
+# What makes a night the same
+
+Release 0.2.0 knew a night by a hash of its SQL text, variables, and each file's path, size and fingerprint. One late depot
+file made another hash, and the refusal of the old key said "Use a new key": 158,193 of 158,283 shipments were then billed
+twice. A comment did the same. The fingerprint also missed an edit in the middle of a large file, so a repeated key returned
+a stale result. Those are two questions, and they pull apart: a new key must forgive nearly any change, and a repeated key
+none.
+
+## A new key: which sample
+
+| Sample | Survives | Cost | Verdict |
+|---|---|---|---|
+| The planner's rows from eight places | Not a re-split; a late file moves every place | None | Even if the places held, eight draws decide: by the binomial, a next night with 30% of the files sent twice is refused 5.8% of the time, and a night with 30% corrected is missed 19% |
+| The first rows of every file | Not a re-split or a sort | A page of every column of 15,449 files | Not built |
+| The least values, found by footers | Any layout | A few row groups | Biased where ids rise with time, since late events have the least. CSV has no footers. Not built |
+| Rows chosen by the hash of one column, then read whole | Anything, if both runs choose one column | That column at every row, where the settlement's filters pass 5% | A sort changes which column looks best in a sample. Not built |
+| Files' fingerprints, weighted by rows | Any SQL, names and late files; no rewrite, no copy to S3 | No I/O | **The last resort** |
+| The smallest hashes of the rows that the scan gives, and of four of their columns | Any layout or format; SQL that shares a column | Below | **For every source** |
+| The smallest hashes of whole rows | Any layout and SQL | A second pass: 0.24 s of a core for 54 MB of Parquet, 0.33 s for 59 MB of CSV | **Up to 64 MiB** |
+
+What the scan gives is not enough alone. A pipeline that reads only customer and weight sees the same rows every night, and
+only an unread id tells them apart. So small sources are sampled whole. A large one is too if the pipeline reads no variable
+and the planner's sample shows that the rows it reads repeat, since nothing else could let the next night through.
+
+The measure is the share of the *smaller* night that is in the larger. A run made when a tenth of the files were there has a
+Jaccard similarity of 0.1 with the whole night, and would still have all its rows billed twice. Refusals in 20,000 simulated
+pairs, of a million rows unless said:
+
+| Hashes | Next night, 10% sent twice | 30% | 40% | Same night, 30% corrected | First run had a tenth | A hundredth |
+|---|---|---|---|---|---|---|
+| 32 | 0 | 2.7% | 22% | 99.9% | 63% | 0.3% |
+| **128** | 0 | 0 | 2.7% | 100% | 99.98% | 14% |
+| 512 | 0 | 0 | 0.01% | 100% | 100% | 89% |
+
+The ledger keeps the samples for good, which decided for 128: the settlement's record was 12 KB as JSON, before the 64 hashes
+of its files. A task reports an eighth of a sketch plus three times its share, with the limit up to which it is complete.
+
+## Where it is judged
+
+Series names are computed, and so are the samples, so the rule is in the commit. Numbering runs commit in turn, which settles
+two racing keys for free. The price is that a refused night has run first. Admission refuses only what is certain: the same
+tokens, read variables and files. Sampling small sources at admission would refuse sooner, but on the leader alone, and
+the series would still be unknown.
+
+To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other.
+`LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering.
+
+## What was wrong at first
+
+- The next night was refused. Its events were compared with the last night's *customers*, by the one column that they share.
+  Columns are now compared only between sources with the same path or the same column names.
+- At 40 million events, a second pipeline was not refused. Every task had met the same shipments and reported the same 15
+  hashes, and columns with fewer than 16 were ignored as a status would be. The test is now on the estimated count of values.
+  No small test had shown it. A third pipeline shared no column at all, which brought back the fingerprints.
+- One growing folder, from which `current_date` picks the night, was refused every night. To treat the clock as a variable
+  would let `now() AS billed_at` bill twice after midnight. Instead, a run passes if SQL, variables or date differ *and* the
+  scans' filters pass no row in common.
+
+What stays open: if the largest source is a reference table and most of its rows are corrected, that looks just like the
+next night's events beside the same customers, and it runs. So does a large source that is rewritten and read by other columns.
+
+## A repeated key: hashes of what was read
+
+| Option | Verdict |
+|---|---|
+| Hash whole files at admission | Reads the night twice |
+| Size, inode and times | Refuses a night that was only copied |
+| SHA-256 of what the scan reads | 1.2 s of a core for 2.2 GB, and the order of the reads would matter |
+| **CRC-32C of what the scan reads** | 0.03 s for 2.2 GB that are in cache. It catches accidents, not forgery |
+
+A CRC is linear, so each read is shifted to its place in the file and added, and the record is the ranges and one sum. It sits
+below both readers and knows no format. A repeated key compares inode and times first, and reads those ranges again only
+where they differ: 157 ms with nine of 902 files copied anew. The record was 51 KB for 902 files, so it lies in the warehouse,
+and the ledger has its name. A run that is refused at its commit leaves that file behind.
+
+The settlement on 40 million events, on two workers of two slots, in turn with a build that neither hashed nor sampled: 5.65
+against 5.45 CPU seconds of the workers, and 1.81 against 1.92 s from submit to visible (medians of 12 warm runs; the least CPU
+was 5.18 and 5.17). The machine was shared, at a load of 26 to 35 on 32 cores, so the cost is between nothing and 4%. It was not
+measured on many machines.
+
+Copies on workers' disks that differ in the middle give a version that never existed only if parts of one file are read from
+several. The leader then has one holder hash the others' parts before the commit. To keep that rare, a file with copies that is
+under half a task is not cut. A cluster with many more tasks than files pays for it, by an amount that was not measured.
+
+## A file that is still being written
+
+Looking for the writer's open file needs its user's rights and fails on NFS. A look at the last byte misses a writer of whole
+lines. So admission waits until a plain CSV file has been quiet for 3 s, or 12 s if it ends on a block, and sizes are compared
+again before the commit. A night whose files came earlier waits for nothing. A writer that stalls for longer needs `--expect`.
+
+## Runs of 0.2.0
+
+They stored one digest. `FormerDigests` tries the submission with the usual changes undone: comments, line ends, unread
+variables, late files. A renamed, missing or corrected file cannot be undone. Their counts of rows and numbers were rejected as
+evidence, since two nights can have the same.
