@@ -48,7 +48,9 @@ So 5,000 files on S3 cost about 0.2 s more on a near store and 0.3 s on a far on
 rows are one call of `S3Store` each, and were timed without being built into the warehouse. We had expected the parallel
 pages to win by more on a near store; one MinIO takes most of that time however it is asked. Confirming each file as its
 task ends would take this off the critical path, but would miss what is lost during the run, which is the case of a lost
-staging folder. A run that is not published within a second of its confirmation is confirmed again.
+staging folder. A run that is not published within a second of its confirmation is confirmed again. Our first version
+remembered that second by run id. After a remake the ledger still names the lost files for a moment, so the new files
+could vouch for them. No test had met that moment; we found it by reading, and now compare the lists.
 
 ## Workers
 
@@ -72,6 +74,7 @@ takeover or a rebuilt ledger can never finish a run that an operator gave up.
 
 One case is left. On S3, a leader that is paused after its entry, while the run's files are lost and the run is made again
 or void, can still write its manifest on waking. No number is used twice, but the manifest can name files that are gone.
+`output` and `published/` then refuse that run by name.
 
 ## The S3 client
 

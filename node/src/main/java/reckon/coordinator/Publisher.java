@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
-import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
@@ -29,16 +28,10 @@ import reckon.warehouse.Warehouse;
 final class Publisher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
     private static final Duration RETRY = Duration.ofMillis(250);
-    private static final Duration COLLECTION = Duration.ofSeconds(2);
     /** Another coordinator may reach a warehouse that this one cannot. */
     private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(15);
 
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
-
-    /** Looking for missing runs reads every manifest, and may take a hundredth of the time. */
-    private static final int IDLE_FACTOR = 100;
-    /** A run that is published this soon after its files were confirmed needs no second look. */
-    private static final Duration FRESH = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
     private static final String NO_ANSWER = "the warehouse does not answer";
@@ -47,12 +40,10 @@ final class Publisher implements AutoCloseable {
     private final Warehouse warehouse;
     private final Changes changes;
     private final ScheduledExecutorService thread = Threads.single("publisher");
-    /** Listing a store can take seconds, which no publication should wait for. */
-    private final ScheduledExecutorService collector = Threads.single("collector");
-
+    private final Housekeeping housekeeping;
     private final HangWatch hangs;
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
-    private final Map<String, Long> confirmedNanos = new ConcurrentHashMap<>();
+    private final Confirmations confirmations = new Confirmations(System::nanoTime);
     private final MissingRuns missingRuns;
     private final Custody custody;
     private final long term;
@@ -61,7 +52,6 @@ final class Publisher implements AutoCloseable {
     private volatile boolean hasWorked;
     private volatile long lastSuccessNanos = System.nanoTime();
     private long nextLookNanos = System.nanoTime();
-    private long nextAuditNanos = System.nanoTime();
 
     Publisher(Services services, long term) {
         majority = services.majority();
@@ -70,14 +60,14 @@ final class Publisher implements AutoCloseable {
         this.term = term;
         missingRuns = new MissingRuns(services);
         custody = new Custody(services, missingRuns);
+        housekeeping = new Housekeeping(services, missingRuns);
         hangs = new HangWatch(HAND_OVER_AFTER, () -> warehouse.records().exists("probe"), this::onHang);
     }
 
     void start() {
         hangs.start();
         var _ = thread.scheduleWithFixedDelay(this::work, 0, RETRY.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = collector.scheduleWithFixedDelay(
-                this::collect, COLLECTION.toMillis(), COLLECTION.toMillis(), TimeUnit.MILLISECONDS);
+        housekeeping.start(hangs, this::isInStep);
     }
 
     /** To be called when a run may have been committed. */
@@ -135,10 +125,8 @@ final class Publisher implements AutoCloseable {
             }
             var _ = changes.await(BETWEEN_LOOKS, () -> missing.get() != null || isClosed());
         }
-        long now = System.nanoTime();
-        confirmedNanos.values().removeIf(then -> now - then > FRESH.toNanos());
         if (List.of().equals(missing.get())) {
-            confirmedNanos.put(runId, now);
+            confirmations.add(runId, files);
         }
         return Optional.ofNullable(missing.get());
     }
@@ -152,35 +140,12 @@ final class Publisher implements AutoCloseable {
         });
     }
 
-    /** Gives up a committed run that is not visible. Blocks. */
-    void makeVoid(Run run) {
+    /** Blocks. */
+    void makeVoid(Receipt first) {
         withinTerm(() -> {
-            while (majority.readFresh(view -> view.runById(run.id()))
-                    .filter(now -> now.state() == Run.State.VOID)
-                    .isEmpty()) {
-                verify();
-                custody.makeVoid(firstUnpublished(run));
-            }
+            verify();
+            custody.makeVoid(first);
         });
-    }
-
-    private Receipt firstUnpublished(Run wanted) {
-        List<Receipt> waiting = majority.read(LedgerView::unpublished).stream()
-                .map(Publication::receipt)
-                .toList();
-        if (waiting.stream().noneMatch(receipt -> receipt.runId().equals(wanted.id()))) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "Run '%s' is not committed and waiting for the warehouse, so it cannot be made void."
-                            .formatted(wanted.key()));
-        }
-        if (!waiting.getFirst().runId().equals(wanted.id())) {
-            throw new ReckonException(
-                    ReckonException.Kind.USAGE,
-                    "Run '%s' only waits behind '%s'. Settle that one first."
-                            .formatted(wanted.key(), waiting.getFirst().key()));
-        }
-        return waiting.getFirst();
     }
 
     private void verify() {
@@ -241,7 +206,7 @@ final class Publisher implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdown();
-        collector.shutdown();
+        housekeeping.close();
         hangs.close();
     }
 
@@ -288,8 +253,7 @@ final class Publisher implements AutoCloseable {
     private boolean publish(Publication publication) {
         Receipt receipt = publication.receipt();
         long startMillis = System.currentTimeMillis();
-        Long confirmed = confirmedNanos.remove(receipt.runId());
-        boolean isFresh = confirmed != null && System.nanoTime() - confirmed < FRESH.toNanos();
+        boolean isFresh = confirmations.take(receipt.runId(), publication.files());
         LostFiles lost = Optional.ofNullable(lostFiles)
                 .filter(known -> known.concerns(receipt))
                 .orElse(null);
@@ -347,24 +311,5 @@ final class Publisher implements AutoCloseable {
         trouble = NO_ANSWER;
         changes.signal();
         var _ = majority.ledger().handOver();
-    }
-
-    private void collect() {
-        try {
-            if (isInStep()) {
-                hangs.watch(() -> warehouse.collect(runId -> majority.read(view -> view.fateOf(runId))));
-                auditNowAndThen();
-            }
-        } catch (RuntimeException e) {
-            LOG.warn("Could not collect staged files: {}", e.toString());
-        }
-    }
-
-    private void auditNowAndThen() {
-        long startNanos = System.nanoTime();
-        if (startNanos - nextAuditNanos >= 0) {
-            hangs.watch(missingRuns::audit);
-            nextAuditNanos = startNanos + IDLE_FACTOR * (System.nanoTime() - startNanos);
-        }
     }
 }

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
 import reckon.net.Address;
+import reckon.plan.Publication;
+import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.raft.Member;
 
@@ -51,8 +55,32 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private Optional<RunStatus> makeVoid(Leadership leader, String key) {
-        services.majority().readFresh(view -> view.run(key)).ifPresent(leader.publisher()::makeVoid);
-        return services.majority().read(view -> view.run(key)).map(leader.views()::status);
+        while (true) {
+            Optional<Run> run = services.majority().readFresh(view -> view.run(key));
+            if (run.isEmpty() || run.get().state() == Run.State.VOID) {
+                return run.map(leader.views()::status);
+            }
+            leader.publisher().makeVoid(firstUnpublished(run.get()));
+        }
+    }
+
+    private Receipt firstUnpublished(Run wanted) {
+        List<Receipt> waiting = services.majority().read(LedgerView::unpublished).stream()
+                .map(Publication::receipt)
+                .toList();
+        if (waiting.stream().noneMatch(receipt -> receipt.runId().equals(wanted.id()))) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' is not committed and waiting for the warehouse, so it cannot be made void."
+                            .formatted(wanted.key()));
+        }
+        if (!waiting.getFirst().runId().equals(wanted.id())) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' only waits behind '%s'. Settle that one first."
+                            .formatted(wanted.key(), waiting.getFirst().key()));
+        }
+        return waiting.getFirst();
     }
 
     private Map<String, Boolean> replace(Replacement change) {
