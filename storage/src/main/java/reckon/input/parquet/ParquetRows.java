@@ -1,8 +1,11 @@
-package reckon.input;
+package reckon.input.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
 import reckon.columns.Vector;
+import reckon.input.FileRows;
+import reckon.input.OpenFile;
+import reckon.input.PieceTest;
 import reckon.parquet.ByteRange;
 import reckon.parquet.ColumnReader;
 import reckon.parquet.Footer.RowGroup;
@@ -10,7 +13,7 @@ import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
 
 /** Rows that our own Parquet reader decodes, while the store fetches the next row group. */
-final class ParquetRows implements FileRows {
+public final class ParquetRows implements FileRows {
     /** Narrower rows fill whole windows, which is faster. */
     private static final long WIDE_ROW_BYTES = 200;
     /** A batch is copied a few times on its way out of a task, and the smallest heap has under 100 MB. */
@@ -28,7 +31,7 @@ final class ParquetRows implements FileRows {
     private long firstRow;
     private long endRow;
 
-    ParquetRows(
+    public ParquetRows(
             OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, PieceTest test, Workspace workspace) {
         this.file = file;
         for (RowGroup group : groups) {
@@ -43,7 +46,7 @@ final class ParquetRows implements FileRows {
         expect(0);
     }
 
-    static List<ByteRange> rangesOf(RowGroup group, List<ParquetColumn> columns) {
+    public static List<ByteRange> rangesOf(RowGroup group, List<ParquetColumn> columns) {
         List<ByteRange> ranges = new ArrayList<>();
         for (ParquetColumn column : columns) {
             ranges.addAll(group.ranges(column));

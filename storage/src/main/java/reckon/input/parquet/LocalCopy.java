@@ -1,18 +1,19 @@
-package reckon.input;
+package reckon.input.parquet;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import reckon.input.OpenFile;
 import reckon.parquet.RandomAccess;
 
 /** Reads an {@link OpenFile#localPath}, so that an object is not fetched a second time. */
-final class LocalCopy implements RandomAccess, AutoCloseable {
+public final class LocalCopy implements RandomAccess, AutoCloseable {
     private final RandomAccessFile file;
     private final long size;
 
-    LocalCopy(Path path, long size) throws IOException {
+    public LocalCopy(Path path, long size) throws IOException {
         file = new RandomAccessFile(path.toFile(), "r");
         this.size = size;
     }

@@ -1,4 +1,4 @@
-package reckon.input;
+package reckon.input.parquet;
 
 import java.util.Arrays;
 import java.util.List;
@@ -8,10 +8,11 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.FileRows;
 import reckon.plan.ReckonException;
 
 /** The rows of a Parquet file of which we decode some columns and DuckDB the others, side by side. */
-final class MixedRows implements FileRows {
+public final class MixedRows implements FileRows {
     private final ParquetRows ours;
     private final Supplier<BatchStream> query;
     private final String names;
@@ -27,7 +28,7 @@ final class MixedRows implements FileRows {
      * @param names of its columns, for errors
      * @param places each wanted column's among ours, or the complement of its place in the query
      */
-    MixedRows(ParquetRows ours, Supplier<BatchStream> query, String names, int[] places) {
+    public MixedRows(ParquetRows ours, Supplier<BatchStream> query, String names, int[] places) {
         this.ours = ours;
         this.query = query;
         this.names = names;
