@@ -56,11 +56,7 @@ final class BucketStore implements Store {
 
     @Override
     public Optional<Entry> find(String path) {
-        S3Address address = root.resolve(path);
-        return s3.list(address.bucket(), address.key()).stream()
-                .filter(object -> object.address().equals(address))
-                .findFirst()
-                .map(object -> new Entry(path, object.bytes(), 0, object.version()));
+        return s3.head(root.resolve(path)).map(object -> new Entry(path, object.bytes(), 0, object.version()));
     }
 
     @Override
