@@ -186,10 +186,11 @@ final class HistoryCheck {
         Map<String, Report> firstAdmitted = new TreeMap<>();
         Map<String, Report> firstFailed = new TreeMap<>();
         for (Report report : reports) {
-            // A submission that is cancelled before it reaches the ledger has no id, and was never admitted.
-            if (!report.run().id().isEmpty()) {
-                firstAdmitted.putIfAbsent(report.run().key(), report);
+            // A submission that is being planned, or was cancelled then, has no id, and was never admitted.
+            if (report.run().id().isEmpty()) {
+                continue;
             }
+            firstAdmitted.putIfAbsent(report.run().key(), report);
             if (report.run().state().equals("failed")) {
                 firstFailed.putIfAbsent(report.run().id(), report);
             }

@@ -125,6 +125,14 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void aFailedRunThatGoesOn() {
+        Event.Run running = History.only(Event.Told.class, sound).getFirst().run();
+        Event.Run failed = new Event.Run(running.key(), running.id(), "failed", new TreeMap<>(), "Cancelled");
+        assertThat(HistoryCheck.of(with(new Event.Cancelled(new Event.Span(0, 1), failed))))
+                .anyMatch(violation -> violation.detail().contains("had failed, and goes on"));
+    }
+
+    @Test
     void aMinorityCommit() {
         long sent = History.only(Event.Submitted.class, sound).getLast().at();
         long told = History.only(Event.Told.class, sound).getLast().span().end();

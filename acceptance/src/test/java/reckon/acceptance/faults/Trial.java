@@ -76,7 +76,11 @@ final class Trial implements AutoCloseable {
         Wait.until(
                 "every run has ended",
                 () -> cluster.status().path("runs").valueStream().allMatch(Client::hasEnded));
-        Wait.until("scratch and staging are empty again", () -> leftovers().isEmpty());
+        try {
+            Wait.until("scratch and staging are empty again", () -> leftovers().isEmpty());
+        } catch (AssertionError e) {
+            throw new AssertionError("left over: " + leftovers(), e);
+        }
         Wait.until("the files of retired runs are gone", retirements::areDone);
         readers.finish();
         readers.askLeader();
