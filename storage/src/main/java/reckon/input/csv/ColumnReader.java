@@ -59,7 +59,7 @@ final class ColumnReader {
                 nulls = nulls == null ? new boolean[count] : nulls;
                 nulls[i] = true;
             } else {
-                values[i] = textType.usual(field.text, field.start, field.end);
+                values[i] = field.usual(textType);
                 allUsual &= values[i] != UNUSUAL;
                 present++;
             }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import reckon.input.Layout;
 import reckon.input.OpenFile;
 import reckon.input.text.DayOrder;
+import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
 import reckon.plan.Type;
 
@@ -18,6 +19,9 @@ import reckon.plan.Type;
 public final class ColumnTypes {
     /** Such as Total, or Sum of depot 7. */
     private static final Pattern LABEL = Pattern.compile("\\s*\\p{L}{3,}+([ :.].*)?");
+
+    /** These show the type of most columns, and the others need only be compared with it. */
+    private static final int FIRST_VALUES = 32;
 
     private final String path;
     private final CsvOptions options;
@@ -58,18 +62,28 @@ public final class ColumnTypes {
     }
 
     private Layout.Field detect(CsvColumn column, int position, SortedMap<String, String> reasons) {
-        List<String> all = records.texts(position).limit(options.sampleRows()).toList();
-        if (all.isEmpty()) {
+        List<String> first = records.texts(position)
+                .limit(Math.min(FIRST_VALUES, options.sampleRows()))
+                .toList();
+        if (first.isEmpty()) {
             reasons.put(Layout.keyOf(column.name()), "");
             return new Layout.Field(column.name(), Type.VARCHAR, 0, 0);
         }
         // Dates whose order is open are dates all the same, and a scan asks for their format.
-        DayOrder order = DayOrder.shownBy(all.iterator());
+        DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
         TypeDetection detection = new TypeDetection(
                 column.spelling().with(order == DayOrder.UNKNOWN ? DayOrder.DAY_FIRST : order), options.candidates());
+        boolean mayHaveBadRows =
+                storesRejects() || (position == 0 && dialect.columns().size() > 1);
+        Type guess = detection.typeOf(first);
+        boolean settled = guess.equals(Type.VARCHAR)
+                ? !mayHaveBadRows
+                : !guess.isFloatingPoint() && records.isUsual(position, TextType.of(guess, column.spelling(), false));
+        List<String> all = settled
+                ? first
+                : records.texts(position).limit(options.sampleRows()).toList();
         Type type = detection.typeOf(all);
-        if (type.equals(Type.VARCHAR)
-                && (storesRejects() || (position == 0 && dialect.columns().size() > 1))) {
+        if (type.equals(Type.VARCHAR) && mayHaveBadRows) {
             Predicate<String> isBad =
                     text -> (storesRejects() || LABEL.matcher(text).matches()) && !detection.isValue(text);
             List<String> good = all.stream().filter(isBad.negate()).toList();

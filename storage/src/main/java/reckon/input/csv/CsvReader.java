@@ -2,6 +2,7 @@ package reckon.input.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import reckon.columns.Queries;
 import reckon.input.FileRows;
@@ -9,6 +10,7 @@ import reckon.input.OpenFile;
 import reckon.input.StoredColumn;
 import reckon.input.text.Exact;
 import reckon.input.text.TextType;
+import reckon.input.text.UsualValues;
 import reckon.parquet.ByteRange;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.Split;
@@ -46,7 +48,7 @@ public final class CsvReader {
     }
 
     /**
-     * About so many rows from a piece on, as CSV with commas and no header. A value is in quotes and spelt as {@link
+     * About so many rows from a piece on, as CSV with commas and no header. A value is spelt as {@link
      * Exact#text}; NULL, and whatever does not fit, is an empty field.
      */
     public byte[] sample(int piece, int rows) {
@@ -61,15 +63,26 @@ public final class CsvReader {
                 .map(column -> TextType.of(
                         column.type() == null ? Type.VARCHAR : column.type(), column.spelling(), column.declared()))
                 .toList();
-        StringBuilder sample = new StringBuilder();
+        ByteArrayOutputStream sample = new ByteArrayOutputStream();
         for (int row = 0; row < Math.min(rows, records.rows()); row++) {
             for (int column = 0; column < types.size(); column++) {
-                String text = records.text(row, column);
-                String exact = text == null ? null : types.get(column).spell(text);
-                sample.append(exact == null ? "" : '"' + exact.replace("\"", "\"\"") + '"');
-                sample.append(column + 1 < types.size() ? ',' : '\n');
+                Field field = records.field(row, column);
+                if (field != null) {
+                    write(field, types.get(column), dialect.columns().get(column), sample);
+                }
+                sample.write(column + 1 < types.size() ? ',' : '\n');
             }
         }
-        return sample.toString().getBytes(UTF_8);
+        return sample.toByteArray();
+    }
+
+    private static void write(Field field, TextType type, CsvColumn column, ByteArrayOutputStream sample) {
+        if (column.spelling().point() == '.' && field.usual(type) != UsualValues.UNUSUAL) {
+            sample.write(field.text, field.start, field.end - field.start);
+        } else {
+            type.read(field.toString())
+                    .ifPresent(value ->
+                            sample.writeBytes(('"' + value.text().replace("\"", "\"\"") + '"').getBytes(UTF_8)));
+        }
     }
 }

@@ -3,6 +3,7 @@ package reckon.input.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import reckon.input.text.TextType;
 
 /** Where the content of one field lies, without its quotes and padding. It is moved from field to field. */
 final class Field {
@@ -51,6 +52,10 @@ final class Field {
 
     boolean isBlank() {
         return quoted ? start == end : toString().isBlank();
+    }
+
+    long usual(TextType type) {
+        return type.usual(text, start, end);
     }
 
     boolean is(byte[] word) {

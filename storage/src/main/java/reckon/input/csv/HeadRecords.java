@@ -4,6 +4,8 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.input.text.TextType;
+import reckon.input.text.UsualValues;
 
 /** The records in the start of some text, all at once. Bad ones are left out; it is for a scan to report them. */
 final class HeadRecords {
@@ -31,8 +33,24 @@ final class HeadRecords {
     }
 
     @Nullable
+    Field field(int row, int column) {
+        return records.field(row, column, dialect.columns().get(column).neverNull());
+    }
+
+    /** Whether all of a column is NULL or spelt as usual for the type. It makes no text, and so is quick. */
+    boolean isUsual(int column, TextType type) {
+        for (int row = 0; row < rows(); row++) {
+            Field field = field(row, column);
+            if (field != null && field.usual(type) == UsualValues.UNUSUAL) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Nullable
     String text(int row, int column) {
-        Field field = records.field(row, column, dialect.columns().get(column).neverNull());
+        Field field = field(row, column);
         return field == null ? null : field.toString();
     }
 

@@ -1,6 +1,5 @@
 package reckon.input.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.input.text.UsualValues.UNUSUAL;
 
 import java.util.Locale;
@@ -64,13 +63,6 @@ public final class TextType {
     public Optional<Exact> read(String text) {
         boolean verbatim = type.kind() == Type.Kind.VARCHAR || type.kind() == Type.Kind.BLOB;
         return Optional.ofNullable(reader.apply(verbatim ? text : text.strip()));
-    }
-
-    /** The {@link Exact#text} of the value, or another that {@link #cast} reads alike. Null if the text does not fit. */
-    public @Nullable String spell(String text) {
-        byte[] bytes = text.getBytes(UTF_8);
-        boolean asItIs = point == '.' && usual(bytes, 0, bytes.length) != UNUSUAL;
-        return asItIs ? text : read(text).map(Exact::text).orElse(null);
     }
 
     /** What may help if this text does not fit, as a sentence without its full stop. */
