@@ -1,4 +1,4 @@
-"""Prints what pyarrow and Spark read from the column v of each table of a run: reader, table and values."""
+"""Prints the reader, the table and the values of its column v, for each table of a run."""
 
 import sys
 from pathlib import Path
