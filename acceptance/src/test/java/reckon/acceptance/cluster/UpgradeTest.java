@@ -82,6 +82,10 @@ class UpgradeTest {
         assertThat(night(cluster, "night-2", 4).expect(2).err()).contains("night-2");
         assertThat(night(cluster, "again-2", 2).expect(2).err()).contains("night-2", "--replaces", "--again");
         assertThat(night(cluster, "again-1", 1).expect(2).err()).contains("night-1");
+        Path late =
+                Files.writeString(cluster.input().resolve("day=3/late.csv"), "id,customer,cents,note\n1,1,1,late\n");
+        assertThat(night(cluster, "late-3", 3).expect(2).err()).contains("night-3");
+        Files.delete(late);
     }
 
     private void aNightRemovedByHandIsMissedUntilItIsRetired(RunningCluster cluster) {

@@ -76,12 +76,15 @@ class WeekTest {
     }
 
     private void aWrongNight(RunningCluster cluster) throws IOException {
+        upload("2027-01-05/north.csv", "1,ann,2027-01-04,10.00");
         upload("2027-01-05/south.csv", "4,bob,2027-01-05,90.00", "4,bob,2027-01-05,90.00");
         runNextBlock(cluster);
         assertThat(table(cluster, "night-2027-01-05", "invoices")).containsExactly("3,ann,30.00", "4,bob,40.00");
-        assertThat(table(cluster, "night-2027-01-05-b", "invoices")).containsExactly("7,ann,30.00", "8,bob,90.00");
+        assertThat(table(cluster, "night-2027-01-05-b", "invoices")).containsExactly("7,bob,90.00");
         assertThat(table(cluster, "credit-2027-01-05", "credit_notes"))
                 .containsExactly("1,3,ann,-30.00", "2,4,bob,-40.00");
+        runNextBlock(cluster);
+        assertThat(table(cluster, "night-2027-01-06-b", "invoices")).containsExactly("8,ann,30.00");
     }
 
     private void retention(RunningCluster cluster) throws IOException {
