@@ -8,6 +8,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.input.parquet.LocalCopy;
+import reckon.input.parquet.MixedRows;
+import reckon.input.parquet.ParquetRows;
 import reckon.input.types.Conversion;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Checksums;
@@ -88,7 +91,7 @@ final class ParquetPieces implements Pieces {
                         + Sql.commas(
                                 wanted,
                                 column -> converted(column, groups.getFirst().calendar())) + " FROM "
-                        + table(path, first, end),
+                        + table(path, first, end, Conversion.READER_OPTIONS),
                 wanted.stream().map(StoredColumn::type).toList());
     }
 
@@ -111,7 +114,8 @@ final class ParquetPieces implements Pieces {
                         footer.groups().subList(piece, end),
                         wanted.stream().map(footer.columns()::get).toList()),
                 piece,
-                end);
+                end,
+                "");
     }
 
     private Path localPath(List<RowGroup> groups, List<ParquetColumn> columns) {
@@ -121,11 +125,11 @@ final class ParquetPieces implements Pieces {
     }
 
     /** The file's columns in their order as c0, c1 and so on. Only those of the local path may be read. */
-    private String table(Path path, int first, int end) {
+    private String table(Path path, int first, int end, String options) {
         String names =
                 Sql.commas(IntStream.range(0, footer.columns().size()).boxed().toList(), place -> "c" + place);
         String reader = "read_parquet(" + Sql.literal(Glob.escape(path.toString()))
-                + Layout.arguments(pin.layout().options()) + ") AS stored(" + names + ")";
+                + Layout.arguments(pin.layout().options()) + options + ") AS stored(" + names + ")";
         long rows = rowsBefore(end) - rowsBefore(first);
         if (rows == footer.rows()) {
             return reader;
