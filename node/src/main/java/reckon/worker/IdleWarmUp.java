@@ -25,7 +25,10 @@ import reckon.task.Kernel;
  */
 final class IdleWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(IdleWarmUp.class);
-    private static final int ROUNDS = 16;
+    private static final int PLAYED_ROUNDS = 9;
+    /** For a worker that cannot play whole runs. The others take only the first, which is quick to start. */
+    private static final int KERNEL_ROUNDS = 16;
+
     private static final double QUIET_LOAD = 0.5;
     /** A cluster that was started for one run has its tasks by then. */
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(5);
@@ -44,19 +47,26 @@ final class IdleWarmUp {
         this.firstPause = firstPause;
     }
 
-    static IdleWarmUp start(Kernel kernel) {
+    static IdleWarmUp start(Kernel kernel, PlayedRuns runs) {
+        IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
+
         List<Runnable> steps = new ArrayList<>();
-        IntStream.range(0, ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
+        IntStream.range(0, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
         steps.add(1, IdleWarmUp::warmStore);
+        IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
+                .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
         // Else the first run would stop to collect what the warm-up left.
         steps.add(System::gc);
-        IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
         Thread.ofPlatform()
                 .name("warm-up")
                 .stackSize(Kernel.STACK_BYTES)
                 .daemon()
                 .uncaughtExceptionHandler((_, failure) -> LOG.warn("The warm-up failed", failure))
-                .start(() -> warmUp.run(steps));
+                .start(() -> {
+                    try (runs) {
+                        warmUp.run(steps);
+                    }
+                });
         return warmUp;
     }
 
@@ -91,6 +101,10 @@ final class IdleWarmUp {
         stopped.countDown();
     }
 
+    private boolean isStopped() {
+        return stopped.getCount() == 0;
+    }
+
     void run(List<Runnable> steps) {
         long startNanos = System.nanoTime();
         steps.getFirst().run();
@@ -112,7 +126,7 @@ final class IdleWarmUp {
         while (System.nanoTime() - deadlineNanos < 0
                 && pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(mostMillis)))) {
             if (quiet.getAsBoolean()) {
-                return stopped.getCount() > 0;
+                return !isStopped();
             }
             mostMillis = Math.min(2 * mostMillis, LONGEST_PAUSE.toMillis());
         }

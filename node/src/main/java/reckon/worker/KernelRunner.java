@@ -15,12 +15,14 @@ import reckon.task.Kernel;
 final class KernelRunner implements TaskRunner {
     private final Kernel kernel;
     private final InputRoots roots;
+    private final PlayedRuns played;
     private final IdleWarmUp warmUp;
 
-    KernelRunner(Kernel kernel, InputRoots roots) {
+    KernelRunner(Kernel kernel, PlayedRuns played, InputRoots roots) {
+        this.played = played;
         this.roots = roots;
         this.kernel = kernel;
-        this.warmUp = IdleWarmUp.start(kernel);
+        this.warmUp = IdleWarmUp.start(kernel, played);
     }
 
     @Override
@@ -58,6 +60,7 @@ final class KernelRunner implements TaskRunner {
     @Override
     public void close() {
         warmUp.stop();
+        played.close();
         kernel.close();
     }
 }

@@ -55,7 +55,9 @@ public final class WorkerNode implements AutoCloseable {
                 new Messaging(credentials, otherFamilies, handler),
                 memoryOf(settings).keptBlockBytes(),
                 folder -> new KernelRunner(
-                        new Kernel(folder, settings.slots(), memoryOf(settings)), settings.inputRoots()));
+                        new Kernel(folder, settings.slots(), memoryOf(settings)),
+                        new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
+                        settings.inputRoots()));
     }
 
     WorkerNode(Settings settings, Messaging messaging, long keptBlockBytes, Function<Path, TaskRunner> runners)

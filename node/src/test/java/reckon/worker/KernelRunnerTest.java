@@ -28,10 +28,12 @@ class KernelRunnerTest {
         var work = new Work(
                 new StagePlan(List.of(), List.of(stage), List.of(), List.of(), List.of()),
                 new RunSettings("run", "in", "out", "UTC", new TreeMap<>(), 0));
-        var kernel = new Kernel(dir, 1, MemorySplit.of(1L << 30, 1));
+        var memory = MemorySplit.of(1L << 30, 1);
+        var kernel = new Kernel(dir, 1, memory);
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
-            try (var runner = new KernelRunner(kernel, InputRoots.anywhere())) {
+            try (var runner =
+                    new KernelRunner(kernel, new PlayedRuns(dir.resolve("played"), memory), InputRoots.anywhere())) {
                 assertThat(CompletableFuture.supplyAsync(
                                 () -> runner.run(work, 0, 0, "a", new NoEdges()).store()))
                         .succeedsWithin(Duration.ofSeconds(30))

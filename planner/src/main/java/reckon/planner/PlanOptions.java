@@ -10,7 +10,7 @@ import reckon.plan.Edge;
  *
  * @param naive switches every rule off, and agrees at each step where it is written
  * @param edges the mode of every edge, or null to choose each by its price
- * @param rowsPerTask 0 to size tasks by cost; tests set it to spread a few rows over many tasks
+ * @param rowsPerTask 0 to size tasks by cost; tests and the warm-up spread a few rows over many tasks
  */
 public record PlanOptions(
         boolean naive,
