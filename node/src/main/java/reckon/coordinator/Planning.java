@@ -21,6 +21,7 @@ import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
 import reckon.planner.rewrite.ReadFields;
+import reckon.sample.EarlySamples;
 import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
@@ -58,23 +59,25 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PlanOptions.Cluster cluster,
             Laps laps,
             Function<Planning, T> work) {
-        try (catalog) {
+        try (catalog;
+                EarlySamples samples = new EarlySamples(request.sql(), catalog::sample)) {
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
             catalog.show(published::filesOf);
-            Pipeline pipeline = laps.time("binding", () -> bind(request, now, catalog, delivery, laps));
+            Pipeline pipeline = laps.time("binding", () -> bind(request, now, catalog, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
             try (SampledStatistics statistics =
-                    laps.time("samples", () -> SampledStatistics.open(ReadFields.of(pipeline), catalog::sample))) {
+                    laps.time("samples", () -> SampledStatistics.open(ReadFields.of(pipeline), samples::of))) {
                 return laps.time("planning", () -> work.apply(new Planning(pipeline, statistics, options)));
             }
         }
     }
 
-    private static Pipeline bind(PipelineRequest request, Instant now, Catalog catalog, Delivery delivery, Laps laps) {
+    private static Pipeline bind(
+            PipelineRequest request, Instant now, Catalog catalog, EarlySamples samples, Delivery delivery, Laps laps) {
         try {
             return Binder.bind(
                     request.file(),
@@ -86,7 +89,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                         delivery.foresee(specs);
                         catalog.foresee(specs);
                     }),
-                    spec -> laps.time("pinning", () -> catalog.pin(spec)));
+                    spec -> laps.time("pinning", () -> samples.begin(catalog.pin(spec))));
         } catch (ReckonException e) {
             delivery.requireListedFiles();
             throw catalog.explain(e, request.sql());

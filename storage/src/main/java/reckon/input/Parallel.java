@@ -3,11 +3,13 @@ package reckon.input;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reckon.plan.ReckonException;
 
 /** Blocking calls side by side. They enter native code, so they get platform threads. */
@@ -35,7 +37,14 @@ public final class Parallel {
         }
     }
 
-    static <R> R await(Future<R> future) {
+    /** Starts one call, on a thread of its own. */
+    public static <R> CompletableFuture<R> start(String name, Supplier<R> call) {
+        return CompletableFuture.supplyAsync(
+                call, Thread.ofPlatform().name(name).daemon()::start);
+    }
+
+    /** The result, or the call's own failure. */
+    public static <R> R await(Future<R> future) {
         try {
             return future.get();
         } catch (ExecutionException e) {
