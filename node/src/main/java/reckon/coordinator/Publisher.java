@@ -143,6 +143,12 @@ final class Publisher implements AutoCloseable {
         return Optional.ofNullable(missing.get());
     }
 
+    /** Whether all of the run's files were found a moment ago. */
+    boolean isFresh(String runId) {
+        Long confirmed = confirmedNanos.get(runId);
+        return confirmed != null && System.nanoTime() - confirmed < FRESH.toNanos();
+    }
+
     /** Blocks until the warehouse has every series that the ledger was told to start. */
     void recordNewSeries() {
         withinTerm(() -> {
@@ -266,7 +272,10 @@ final class Publisher implements AutoCloseable {
         List<Publication> waiting = majority.read(LedgerView::unpublished).stream()
                 .filter(run -> !visibleAtMillis.containsKey(run.receipt().runId()))
                 .toList();
-        boolean looks = trouble != null || custody.standing().isEmpty() || System.nanoTime() - nextLookNanos >= 0;
+        // A run that was just confirmed does not wait for the routine look. Its entry is a look of its own.
+        boolean isDue = System.nanoTime() - nextLookNanos >= 0
+                && waiting.stream().noneMatch(run -> isFresh(run.receipt().runId()));
+        boolean looks = trouble != null || custody.standing().isEmpty() || isDue;
         if (looks) {
             long startNanos = System.nanoTime();
             var _ = custody.verify();
@@ -288,8 +297,8 @@ final class Publisher implements AutoCloseable {
     private boolean publish(Publication publication) {
         Receipt receipt = publication.receipt();
         long startMillis = System.currentTimeMillis();
-        Long confirmed = confirmedNanos.remove(receipt.runId());
-        boolean isFresh = confirmed != null && System.nanoTime() - confirmed < FRESH.toNanos();
+        boolean isFresh = isFresh(receipt.runId());
+        confirmedNanos.remove(receipt.runId());
         LostFiles lost = Optional.ofNullable(lostFiles)
                 .filter(known -> known.concerns(receipt))
                 .orElse(null);

@@ -79,7 +79,10 @@ public final class Logbook {
     }
 
     public boolean endsAt(WarehouseMark mark) {
-        return has(mark) && !records.exists(nameOf(mark.warehouseId(), mark.entry() + 1));
+        return Requests.forEach(
+                        List.of(mark.entry(), mark.entry() + 1),
+                        entry -> records.exists(nameOf(mark.warehouseId(), entry)))
+                .equals(List.of(true, false));
     }
 
     /** Why this place lacks an entry, as the end of a sentence about it. */
