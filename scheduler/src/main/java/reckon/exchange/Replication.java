@@ -40,6 +40,12 @@ final class Replication {
             this.output = output;
         }
 
+        /** No backup will ever get all of it. */
+        boolean isDamaged() {
+            return undelivered > 0
+                    && output.durableBlocks(result.stage()).stream().anyMatch(Block::isDamaged);
+        }
+
         String backup() {
             return tried.getLast();
         }
@@ -74,14 +80,16 @@ final class Replication {
 
     private void tryNextBackup(Copy copy) {
         String backup = nextBackup(copy);
-        boolean hasTriedEnough = copy.tried.size() == MOST_BACKUPS;
+        boolean hasTriedEnough = copy.tried.size() == MOST_BACKUPS || copy.isDamaged();
         if (copy.isRepair && (backup == null || hasTriedEnough || backup.equals(run.self))) {
             copies.remove(copy.result.attempt());
             return;
         }
         if (backup == null || hasTriedEnough) {
+            String cause = copy.isDamaged()
+                    ? "A durable block was damaged before it was copied"
+                    : "Could not sync durable blocks on " + String.join(" or ", copy.tried);
             cancel(copy.result.attempt());
-            String cause = "Could not sync durable blocks on " + String.join(" or ", copy.tried);
             run.session.report(new Report.Failed(run.name, copy.result.attempt(), Kind.TRANSIENT, cause));
             return;
         }
@@ -219,6 +227,7 @@ final class Replication {
             boolean isQuiet = outbox.quietMillis(copy.backup()) > run.peerSilenceMillis();
             boolean isStuck = outbox.quietMillis(copy.backup()) == 0 || copy.undelivered == 0;
             if ((run.avoided.contains(copy.backup()) && !copy.backup().equals(run.self))
+                    || copy.isDamaged()
                     || (copy.undelivered > 0 && isQuiet)
                     || (isStuck && run.now() - copy.deliveredMillis > LONGEST_SYNC_MILLIS)) {
                 tryNextBackup(copy);

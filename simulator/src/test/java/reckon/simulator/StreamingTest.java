@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Edge;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Topology;
 import reckon.simulator.SimulatedFolds.Fate;
@@ -80,6 +81,22 @@ class StreamingTest {
         night.simulation.upload = (_, _) -> new Upload(1, uploads.incrementAndGet() == 1);
         assertThat(night.run().seconds()).isLessThan(3);
         assertThat(night.run.restarts).isZero();
+    }
+
+    @Test
+    void durableBlocksThatAreDamagedDuringTheUploadAreMadeAgainAtOnce() {
+        var plan = new PlanBuilder();
+        plan.mode = Edge.Mode.DURABLE;
+        int scan = plan.scan(1, 0.1, 4, 1);
+        plan.writes(scan).stage(4, 0.1, plan.hash(scan, 4, 1_000_000));
+        var night = new Scenario(ClusterModel.of(4, 1, 1), plan.build(), 1);
+        night.simulation.upload = (worker, _) -> {
+            if (night.faults.fired.isEmpty()) {
+                night.faults.rot(worker);
+            }
+            return Upload.PROMPT;
+        };
+        assertThat(night.run().seconds()).isLessThan(3);
     }
 
     private static Scenario collecting(Topology topology) {
