@@ -1,10 +1,8 @@
 package reckon.schedule;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +11,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import reckon.plan.Lists;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
@@ -56,10 +53,7 @@ final class Membership {
     private final Effects effects;
     private final Listener listener;
     private final Map<String, Member> members = new LinkedHashMap<>();
-    private final Map<String, List<Member>> machines = new HashMap<>();
-    /** The machines whose several workers have more slots than cores. */
-    private final Set<String> overbooked = new HashSet<>();
-
+    private final Machines machines = new Machines();
     private final Map<String, Member> byId = new HashMap<>();
     private final SequencedSet<Member> idle =
             new TreeSet<>(Comparator.<Member>comparingDouble(member -> member.idleSlowness)
@@ -167,8 +161,7 @@ final class Membership {
         member.inSession = true;
         alive.add(member);
 
-        machines.computeIfAbsent(member.info.machine(), _ -> new ArrayList<>()).add(member);
-        countSlots(member.info.machine());
+        machines.add(member);
         byId.put(member.info.id(), member);
         pulse(member);
         listener.attached(member, inventory);
@@ -194,19 +187,7 @@ final class Membership {
         member.alive = false;
         alive.remove(member);
 
-        onMachine(member.info.machine()).remove(member);
-        machines.remove(member.info.machine(), List.of());
-        countSlots(member.info.machine());
-    }
-
-    private void countSlots(String machine) {
-        List<Member> workers = onMachine(machine);
-        int slots = workers.stream().mapToInt(worker -> worker.info.slots()).sum();
-        if (workers.size() > 1 && workers.stream().anyMatch(worker -> worker.info.cores() < slots)) {
-            overbooked.add(machine);
-        } else {
-            overbooked.remove(machine);
-        }
+        machines.remove(member);
     }
 
     void lose(Member member, String cause, long now) {
@@ -236,11 +217,7 @@ final class Membership {
             speakingCount = (int) members.values().stream()
                     .filter(member -> member.heartbeats.silentMillis(now) < SPEAKING_MILLIS)
                     .count();
-            detector.review(
-                    machines.values().stream()
-                            .map(workers -> Lists.map(workers, worker -> worker.heartbeats))
-                            .toList(),
-                    now);
+            detector.review(machines.heartbeats(), now);
         }
         for (Member member : overdue) {
             if (detector.isLost(member.heartbeats, now)) {
@@ -266,7 +243,7 @@ final class Membership {
 
     /** Whether workers may compete for cores, so that an idle one is not free. */
     boolean areCrowded() {
-        return !overbooked.isEmpty() || commonStallMillis() > CROWDED_STALL_MILLIS;
+        return machines.isAnyOverbooked() || commonStallMillis() > CROWDED_STALL_MILLIS;
     }
 
     long commonStallMillis() {
@@ -314,18 +291,8 @@ final class Membership {
         return id >> ATTEMPT_BITS == term;
     }
 
-    /** The live workers, with those of one machine as far apart as they can be. */
     List<Peer> roster() {
-        List<Peer> roster = new ArrayList<>();
-        List<String> names = machines.keySet().stream().sorted().toList();
-        for (int index = 0; roster.size() < alive.size(); index++) {
-            for (String machine : names) {
-                if (index < onMachine(machine).size()) {
-                    roster.add(new Peer(onMachine(machine).get(index).address, machine));
-                }
-            }
-        }
-        return List.copyOf(roster);
+        return machines.roster();
     }
 
     /** The latest worker of each id. */
@@ -338,7 +305,7 @@ final class Membership {
 
     /** The live workers of a machine. */
     List<Member> onMachine(String machine) {
-        return machines.getOrDefault(machine, List.of());
+        return machines.workersOf(machine);
     }
 
     @Nullable

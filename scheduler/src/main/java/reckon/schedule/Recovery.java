@@ -77,9 +77,8 @@ final class Recovery {
         Task task = attempt.task;
         Member reader = attempt.member;
         int times = attempt.unheard.merge(source, 1, Integer::sum);
-        LinkJudge.Verdict verdict = links.judge(
-                new LinkJudge.Complaint(end(reader), end(source), attempt.assignedMillis, times, task.movedForLink),
-                run.now);
+        LinkJudge.Verdict verdict =
+                links.judge(new LinkJudge.Complaint(end(reader), end(source), attempt.assignedMillis, times), run.now);
         if (verdict == LinkJudge.Verdict.WAIT) {
             return;
         }
@@ -90,11 +89,8 @@ final class Recovery {
         if (verdict == LinkJudge.Verdict.EXCLUDE_READER) {
             excludeUnlessLast(reader, Reason.UNFIT, note);
         } else if (verdict == LinkJudge.Verdict.EXCLUDE_SOURCE) {
-            task.movedForLink = false;
             task.barred.clear();
             excludeUnlessLast(source, Reason.UNREACHABLE, note);
-        } else {
-            task.movedForLink = true;
         }
         lineage.consider(task);
     }

@@ -57,9 +57,6 @@ final class Task {
     int attempts;
     int failures;
 
-    /** Its reader could not hear a source, and no source has been excluded for it since. */
-    boolean movedForLink;
-
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;
         this.index = index;

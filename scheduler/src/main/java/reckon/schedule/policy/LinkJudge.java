@@ -22,9 +22,8 @@ public final class LinkJudge {
     /**
      * @param assignedMillis when the reader was given its attempt
      * @param times how often that attempt has said so, with this time
-     * @param movedBefore whether the task has moved for this reason since a source was last excluded for it
      */
-    public record Complaint(End reader, End source, long assignedMillis, int times, boolean movedBefore) {}
+    public record Complaint(End reader, End source, long assignedMillis, int times) {}
 
     public enum Verdict {
         /** The reader goes on asking. */
@@ -57,7 +56,7 @@ public final class LinkJudge {
         if (missed.size() > 1 || reader.exclusions() > source.exclusions()) {
             return Verdict.EXCLUDE_READER;
         }
-        return source.exclusions() > reader.exclusions() || isConfirmed(complaint, now) || complaint.movedBefore()
+        return source.exclusions() > reader.exclusions() || isConfirmed(complaint, now)
                 ? Verdict.EXCLUDE_SOURCE
                 : Verdict.MOVE;
     }

@@ -15,7 +15,7 @@ class LinkJudgeTest {
     }
 
     private Verdict complain(End reader, End source, long assignedMillis) {
-        return judge.judge(new Complaint(reader, source, assignedMillis, 1, false), assignedMillis + 1_000);
+        return judge.judge(new Complaint(reader, source, assignedMillis, 1), assignedMillis + 1_000);
     }
 
     @Test
@@ -51,8 +51,7 @@ class LinkJudgeTest {
             assertThat(complain(end("r" + pair), end("s" + pair), 0)).isEqualTo(Verdict.MOVE);
         }
         assertThat(complain(end("a"), end("s"), 0)).isEqualTo(Verdict.WAIT);
-        assertThat(judge.judge(new Complaint(end("a"), end("s"), 0, 3, false), 3_000))
-                .isEqualTo(Verdict.MOVE);
+        assertThat(judge.judge(new Complaint(end("a"), end("s"), 0, 3), 3_000)).isEqualTo(Verdict.MOVE);
         assertThat(complain(end("b"), end("t"), 60_000)).isEqualTo(Verdict.MOVE);
     }
 }
