@@ -37,7 +37,8 @@ final class Codecs {
         int produced;
         try {
             produced = switch (codec) {
-                case SNAPPY -> Snappy.decompress(stored, target, offset, length, numbers);
+                case SNAPPY ->
+                    Snappy.decompress(stored, target, offset, length, numbers, SnappyTrial.favoursVectors(available));
                 case ZSTD -> ZstdDecompressor.create().decompress(input, start, available, target, offset, length);
                 case LZ4_RAW -> Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
                 case GZIP -> gunzip(new ByteArrayInputStream(input, start, available), target, offset, length);

@@ -3,6 +3,8 @@ package reckon.parquet;
 import static reckon.parquet.ByteCursor.intAt;
 import static reckon.parquet.ByteCursor.longAt;
 import static reckon.parquet.ByteCursor.putLong;
+import static reckon.parquet.SnappyMoves.BLOCK_BYTES;
+import static reckon.parquet.SnappyMoves.STRETCH_BYTES;
 
 /**
  * Snappy, for pages of identifiers and timestamps. They compress into a literal and a copy of a few bytes for every
@@ -13,6 +15,8 @@ final class Snappy extends ByteCursor {
     /** A fast step reads and writes up to this many bytes without looking at the ends. */
     private static final int MARGIN = 40;
 
+    private static final int SHORTEST_PAUSE = 128;
+    private static final int LONGEST_PAUSE = 64 << 10;
     private static final int MAX_FAST_BYTES = 16;
     /** By tag: a short literal's length, then in the low byte its length with the tag. Otherwise 0. */
     private static final int[] LITERALS = new int[256];
@@ -35,44 +39,88 @@ final class Snappy extends ByteCursor {
     private final byte[] output;
     private final int outputStart;
     private final int outputEnd;
+    private final boolean numbers;
     private int written;
 
-    private Snappy(ByteCursor input, byte[] output, int offset, int length) {
+    private Snappy(ByteCursor input, byte[] output, int offset, int length, boolean numbers) {
         super(input.bytes, input.position, input.end);
         this.output = output;
         outputStart = offset;
         outputEnd = offset + length;
+        this.numbers = numbers;
         written = offset;
     }
 
     /**
-     * Returns the bytes produced, which are at most {@code length}.
+     * Returns the bytes produced, which are at most {@code length}. The array beyond them may be overwritten.
      *
      * @param numbers whether the page has values of a fixed width; it only chooses the faster loop
+     * @param vectors whether to leave most of the work to {@link SnappyMoves}
      */
-    static int decompress(ByteCursor input, byte[] output, int offset, int length, boolean numbers) {
-        Snappy snappy = new Snappy(input, output, offset, length);
+    static int decompress(ByteCursor input, byte[] output, int offset, int length, boolean numbers, boolean vectors) {
+        Snappy snappy = new Snappy(input, output, offset, length, numbers);
         if (snappy.varint() != length) {
             return -1;
         }
-        while (snappy.position < snappy.end) {
-            if (numbers) {
-                snappy.fastNumbers();
-            } else {
-                snappy.fastText();
-            }
-            snappy.oneTag();
+        if (vectors) {
+            snappy.mostlyByMoves();
         }
+        snappy.bySteps(snappy.end);
         return snappy.written - offset;
     }
 
+    /** Where long literals are many, most of each list would be made in vain, so the pauses between lists grow. */
+    private void mostlyByMoves() {
+        SnappyMoves moves = new SnappyMoves(output, outputStart);
+        int pause = SHORTEST_PAUSE;
+        while (end - position >= 2 * BLOCK_BYTES) {
+            if (SnappyMoves.canPass(bytes[position]) && oneStretch(moves)) {
+                pause = Math.max(SHORTEST_PAUSE, pause / 2);
+            } else {
+                bySteps(position + Math.min(pause, end - position));
+                pause = Math.min(LONGEST_PAUSE, pause * 4);
+            }
+        }
+    }
+
+    /** Returns whether it came to the stretch's end. A tag that is no plain move is checked and decoded alone. */
+    private boolean oneStretch(SnappyMoves moves) {
+        int start = position;
+        int length = Math.min(STRETCH_BYTES, ((end - start) / BLOCK_BYTES - 1) * BLOCK_BYTES);
+        if (!moves.list(bytes, start, length, written, outputEnd)) {
+            return false;
+        }
+        for (int tag = moves.move(0); ; tag = moves.move(tag + 1)) {
+            position = start + moves.place(tag);
+            written = moves.target(tag);
+            if (tag == moves.count()) {
+                return true;
+            }
+            if (!SnappyMoves.canPass(bytes[position])) {
+                return false;
+            }
+            oneTag();
+        }
+    }
+
+    private void bySteps(int until) {
+        int readLimit = Math.min(until, end - MARGIN);
+        while (position < until) {
+            if (numbers) {
+                fastNumbers(readLimit);
+            } else {
+                fastText(readLimit);
+            }
+            oneTag();
+        }
+    }
+
     /** In text a copy often follows a copy, unpredictably, so a missing literal is taken as one of no bytes. */
-    private void fastText() {
+    private void fastText(int readLimit) {
         byte[] in = bytes;
         byte[] out = output;
         int read = position;
         int write = written;
-        int readLimit = end - MARGIN;
         int writeLimit = outputEnd - MARGIN;
         while (read < readLimit && write < writeLimit) {
             int literal = LITERALS[in[read] & 0xff];
@@ -93,12 +141,11 @@ final class Snappy extends ByteCursor {
     }
 
     /** Among numbers the copy's tag nearly always lies in the literal's eight bytes, which saves waiting for a load. */
-    private void fastNumbers() {
+    private void fastNumbers(int readLimit) {
         byte[] in = bytes;
         byte[] out = output;
         int read = position;
         int write = written;
-        int readLimit = end - MARGIN;
         int writeLimit = outputEnd - MARGIN;
         while (read < readLimit && write < writeLimit) {
             long word = longAt(in, read);
