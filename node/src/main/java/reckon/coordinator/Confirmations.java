@@ -25,6 +25,11 @@ final class Confirmations {
         byRunId.put(runId, new Found(files, nanos.getAsLong()));
     }
 
+    boolean has(String runId) {
+        Found found = byRunId.get(runId);
+        return found != null && isFresh(found);
+    }
+
     /** True once. When a run is made again, the ledger still names its lost files after the new ones were found. */
     boolean take(String runId, List<OutputFile> files) {
         Found found = byRunId.get(runId);

@@ -231,7 +231,11 @@ final class Publisher implements AutoCloseable {
         List<Publication> waiting = majority.read(LedgerView::unpublished).stream()
                 .filter(run -> !visibleAtMillis.containsKey(run.receipt().runId()))
                 .toList();
-        boolean looks = trouble != null || custody.standing().isEmpty() || System.nanoTime() - nextLookNanos >= 0;
+        // A run that was just confirmed does not wait for the routine look. Its entry is a look of its own.
+        boolean isDue = System.nanoTime() - nextLookNanos >= 0
+                && waiting.stream()
+                        .noneMatch(run -> confirmations.has(run.receipt().runId()));
+        boolean looks = trouble != null || custody.standing().isEmpty() || isDue;
         if (looks) {
             long startNanos = System.nanoTime();
             var _ = custody.verify();
