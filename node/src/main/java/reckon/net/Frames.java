@@ -3,9 +3,10 @@ package reckon.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import reckon.plan.Json;
+import reckon.protocol.Message;
+import reckon.protocol.Packing;
 
 /**
  * The wire form of a message: the frame's length, the message's family, the number of parts and their lengths, and then
@@ -14,7 +15,14 @@ import reckon.plan.Json;
 final class Frames {
     static final int MAX_BYTES = 256 << 20;
 
-    record Frame(Object message, List<byte[]> payloads) {}
+    record Frame(int family, List<byte[]> parts, int bytes) {
+        List<byte[]> payloads() {
+            return parts.subList(1, parts.size());
+        }
+    }
+
+    /** Reading it builds the codecs, which would otherwise hold up the first message. */
+    final int format = Packing.FORMAT;
 
     private final List<Class<?>> families;
 
@@ -30,7 +38,8 @@ final class Frames {
     /** The buffer shares the payloads' arrays. */
     ByteBuf encode(Object message, List<byte[]> payloads) {
         byte[][] parts = new byte[payloads.size() + 2][];
-        parts[1] = Json.BINARY.writeValueAsBytes(message);
+        parts[1] =
+                message instanceof Message frequent ? Packing.pack(frequent) : Json.BINARY.writeValueAsBytes(message);
         for (int i = 0; i < payloads.size(); i++) {
             parts[i + 2] = payloads.get(i);
         }
@@ -48,18 +57,10 @@ final class Frames {
         return Unpooled.wrappedBuffer(parts.length, parts);
     }
 
-    /** @param frame without its length */
-    Frame decode(ByteBuf frame) {
-        Class<?> family = families.get(frame.readInt());
-        int count = frame.readInt();
-        ByteBuf lengths = frame.readSlice(count * Integer.BYTES);
-        List<byte[]> parts = new ArrayList<>(count);
-        for (int i = 0; i < count; i++) {
-            byte[] part = new byte[lengths.readInt()];
-            frame.readBytes(part);
-            parts.add(part);
-        }
-        return new Frame(Json.BINARY.readValue(parts.getFirst(), family), parts.subList(1, count));
+    Object messageOf(Frame frame) {
+        Class<?> family = families.get(frame.family());
+        byte[] bytes = frame.parts().getFirst();
+        return family == Message.class ? Packing.unpack(bytes) : Json.BINARY.readValue(bytes, family);
     }
 
     private int familyOf(Object message) {

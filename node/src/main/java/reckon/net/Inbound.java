@@ -1,12 +1,12 @@
 package reckon.net;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -17,9 +17,13 @@ import org.slf4j.LoggerFactory;
 import reckon.peers.Role;
 
 /** Delivers the messages that arrive on one connection. */
-final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
-    /** The first message on every connection. */
-    record Hello(String from, Lane lane) {}
+final class Inbound extends SimpleChannelInboundHandler<Frames.Frame> {
+    /**
+     * The first message on every connection.
+     *
+     * @param format of the messages that follow; null from a release before 0.3.0
+     */
+    record Hello(String from, Lane lane, @Nullable Integer format) {}
 
     /**
      * What all of a node's connections deliver to.
@@ -43,6 +47,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** The undelivered messages for which reading was stopped. */
     private int unfinishedPauses;
 
+    private boolean closing;
+
     private Inbound(Shared shared, @Nullable Hello hello) {
         this.shared = shared;
         this.hello = hello;
@@ -54,31 +60,36 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** For a connection that this node has made, on which only replies come. */
     static Inbound repliesFrom(String address, Shared shared) {
-        return new Inbound(shared, new Hello(address, Lane.CONTROL));
+        return new Inbound(shared, new Hello(address, Lane.CONTROL, shared.frames().format));
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) throws SSLPeerUnverifiedException {
-        int bytes = buffer.readableBytes();
-        if (bytes == 0) {
+    protected void channelRead0(ChannelHandlerContext context, Frames.Frame frame) throws SSLPeerUnverifiedException {
+        if (closing) {
             return;
         }
-        Frames.Frame frame = shared.frames().decode(buffer);
+        Object message = shared.frames().messageOf(frame);
         Hello peer = hello;
         if (peer == null) {
-            meet((Hello) frame.message(), context.channel());
-        } else if (!shared.receiver().takes(senderOf(context), frame.message())) {
+            meet((Hello) message, context.channel());
+        } else if (!shared.receiver().takes(senderOf(context), message)) {
             LOG.warn(
                     "Refused a {} from {}, which has a {}'s certificate",
-                    frame.message().getClass().getSimpleName(),
+                    message.getClass().getSimpleName(),
                     context.channel().remoteAddress(),
                     sender);
-            var _ = context.close();
+            close(context.channel());
         } else if (peer.lane() == Lane.CONTROL) {
-            deliver(peer, frame);
+            deliver(peer, message, frame);
         } else {
-            deliverBulk(peer, frame, bytes, context.channel());
+            deliverBulk(peer, message, frame, context.channel());
         }
+    }
+
+    /** What has been read already must not follow a message that was not delivered. */
+    private void close(Channel channel) {
+        closing = true;
+        var _ = channel.close();
     }
 
     private Role senderOf(ChannelHandlerContext context) throws SSLPeerUnverifiedException {
@@ -92,20 +103,28 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void meet(Hello peer, Channel channel) {
         hello = peer;
-        if (peer.lane() == Lane.BULK) {
+        if (!Objects.equals(peer.format(), shared.frames().format)) {
+            LOG.warn("Refused {}, which runs another release of Reckon. All nodes need the same.", peer.from());
+            close(channel);
+        } else if (peer.lane() == Lane.BULK) {
             channel.closeFuture().addListener(_ -> shared.bulkSenders().remove(peer.from(), channel));
         }
     }
 
-    private void deliverBulk(Hello peer, Frames.Frame frame, int bytes, Channel channel) {
+    private void deliverBulk(Hello peer, Object message, Frames.Frame frame, Channel channel) {
         shared.bulkSenders().put(peer.from(), channel);
+        // With a backlog it could overtake an earlier message.
+        if (shared.backlogBytes().get() == 0 && shared.receiver().tookAtOnce(peer.from(), message, frame.payloads())) {
+            return;
+        }
+        int bytes = frame.bytes();
         boolean pauses = shared.backlogBytes().addAndGet(bytes) > BACKLOG_BYTES;
         if (pauses) {
             unfinishedPauses++;
             channel.config().setAutoRead(false);
         }
         shared.bulkThread().execute(() -> {
-            deliver(peer, frame);
+            deliver(peer, message, frame);
             shared.backlogBytes().addAndGet(-bytes);
             if (pauses) {
                 channel.eventLoop().execute(() -> channel.config().setAutoRead(--unfinishedPauses == 0));
@@ -113,17 +132,17 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
-    private void deliver(Hello peer, Frames.Frame frame) {
+    private void deliver(Hello peer, Object message, Frames.Frame frame) {
         try {
-            shared.receiver().onMessage(peer.from(), frame.message(), frame.payloads());
+            shared.receiver().onMessage(peer.from(), message, frame.payloads());
         } catch (RuntimeException e) {
-            LOG.error("Dropped a {} from {}", frame.message().getClass().getSimpleName(), peer.from(), e);
+            LOG.error("Dropped a {} from {}", message.getClass().getSimpleName(), peer.from(), e);
         }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         LOG.info("Closing the connection with {}: {}", context.channel().remoteAddress(), cause.toString());
-        var _ = context.close();
+        close(context.channel());
     }
 }

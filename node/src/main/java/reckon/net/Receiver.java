@@ -12,6 +12,15 @@ public interface Receiver {
     void onMessage(String from, Object message, List<byte[]> payloads);
 
     /**
+     * Offers a message of the bulk lane on a network thread, which saves waking another. It must not block.
+     *
+     * @return false to get it by {@link #onMessage} instead
+     */
+    default boolean tookAtOnce(String from, Object message, List<byte[]> payloads) {
+        return false;
+    }
+
+    /**
      * A connection to the address was refused, timed out or has closed, so messages to it may have been lost. The next
      * send connects again. Called on a network thread.
      */

@@ -2,6 +2,7 @@ package reckon.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
@@ -10,15 +11,16 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -46,6 +49,19 @@ public final class Transport implements AutoCloseable {
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int PENDING_CONNECTIONS = 4096;
     private static final int MOST_MERGED_FLUSHES = 64;
+
+    /** The most that one system call reads or writes. */
+    private static final int CALL_BYTES = 256 << 10;
+
+    /** A connection starts with room for a whole TLS record, and gets more while it fills what it has. */
+    private static final int FIRST_READ_BYTES = 32 << 10;
+
+    private static final int READS_A_TURN = 4;
+
+    static {
+        // It takes a stack trace for one buffer in 128, and its wrappers make every call on a buffer a virtual one.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    }
 
     private record Route(String address, Lane lane) {}
 
@@ -112,6 +128,14 @@ public final class Transport implements AutoCloseable {
 
     public String address() {
         return address;
+    }
+
+    /**
+     * One of the network's threads, for work that never blocks. A small machine has only one, so there such work gets its
+     * messages and sends its own without waking anybody. It ends with the transport.
+     */
+    public ScheduledExecutorService thread() {
+        return server.eventLoop();
     }
 
     /** Sends on the control lane. Never blocks. */
@@ -202,7 +226,8 @@ public final class Transport implements AutoCloseable {
                 .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(pipeline(clientTls, Receipts.Taker::new, () -> Inbound.repliesFrom(route.address(), inbound)))
                 .connect(to.host(), to.port());
-        Link link = new Link(connected, frames.encode(new Inbound.Hello(address, route.lane()), List.of()));
+        Link link =
+                new Link(connected, frames.encode(new Inbound.Hello(address, route.lane(), frames.format), List.of()));
         links.put(route, link);
         link.channel().closeFuture().addListener(_ -> forget(route, link));
         // Without a file descriptor there is no channel that could close, and the link would stay dead for good.
@@ -225,14 +250,17 @@ public final class Transport implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channel.config()
+                        .setWriteBufferWaterMark(new WriteBufferWaterMark(CALL_BYTES, CALL_BYTES))
+                        .setRecvByteBufAllocator(
+                                new AdaptiveRecvByteBufAllocator(FIRST_READ_BYTES, FIRST_READ_BYTES, CALL_BYTES)
+                                        .maxMessagesPerRead(READS_A_TURN));
                 SslHandler encryption = tls.newHandler(channel.alloc());
                 encryption.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
                 encryption.setCloseNotifyFlushTimeoutMillis(1);
                 channel.pipeline()
                         .addLast(encryption, new FlushConsolidationHandler(MOST_MERGED_FLUSHES, true), receipts.get())
-                        .addLast(
-                                new LengthFieldBasedFrameDecoder(Frames.MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
-                                delivery.get());
+                        .addLast(new FrameReader(), delivery.get());
             }
         };
     }

@@ -1,6 +1,7 @@
 package reckon.worker;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -96,6 +97,35 @@ final class PageStore {
             page.free();
             throw failure(e);
         }
+    }
+
+    /** Counts pages as held if they fit in memory, so that they need only be named by {@link #adopt}. */
+    synchronized boolean reserve(List<byte[]> pages) {
+        long bytes = 0;
+        for (byte[] page : pages) {
+            bytes += page.length + OVERHEAD_BYTES;
+        }
+        boolean fits = heldBytes + bytes <= budgetBytes;
+        heldBytes += fits ? bytes : 0;
+        return fits;
+    }
+
+    /** As {@link #put} for a page that was reserved. It never touches the disk. */
+    Page adopt(String group, byte[] bytes) {
+        return new StoredPage(group, bytes);
+    }
+
+    /** Their bytes, or null unless all are in memory. */
+    synchronized @Nullable List<byte[]> inMemory(List<Page> pages) {
+        List<byte[]> all = new ArrayList<>(pages.size());
+        for (Page page : pages) {
+            byte[] bytes = ((StoredPage) page).bytes;
+            if (bytes == null) {
+                return null;
+            }
+            all.add(bytes);
+        }
+        return all;
     }
 
     /** The oldest cold page, or else the newcomer: the pages in memory will be read before it. */

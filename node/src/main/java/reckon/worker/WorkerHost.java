@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -42,8 +44,8 @@ import reckon.task.Computed;
 import reckon.task.Kernel;
 
 /**
- * Carries events to a {@link WorkerCore} and carries out its effects. The core has a thread of its own that never
- * touches the disk, so a busy worker still sends heartbeats. The core's windows and slots bound every queue here.
+ * Carries events to a {@link WorkerCore} and carries out its effects. The core runs on a thread of the network, which
+ * never touches the disk, so a busy worker still sends heartbeats. The core's windows and slots bound every queue here.
  */
 final class WorkerHost implements WorkerEffects, Receiver {
     /** Where blocks are held: so many bytes in memory, and the rest in the folder. */
@@ -52,7 +54,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerHost.class);
     private static final int STOP_SECONDS = 5;
 
-    private final ScheduledThreadPoolExecutor coreThread = threads("worker", 1);
+    private final ScheduledExecutorService coreThread;
     private final ExecutorService sender = threads("sender", 1);
     private final ExecutorService chores = threads("chores", 2);
     private final ExecutorService taskThreads;
@@ -63,11 +65,14 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final TaskRunner runner;
     private final PageStore store;
     private final Transport transport;
+    private final BlockTraffic traffic;
     private final Seal seal;
     private final WorkerCore core;
     private final WorkerGate gate;
-    /** Only the core's thread uses the map. */
+    /** Only the core's thread uses these. */
     private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
+
+    private boolean stopped;
 
     WorkerHost(WorkerNode.Settings settings, WorkerNode.Messaging messaging, BlockRoom room, TaskRunner runner)
             throws IOException {
@@ -75,7 +80,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         this.runner = runner;
         taskThreads = threads("task", settings.slots());
         foldThreads = threads("fold", settings.slots());
-        uploads = threads("upload", WorkerCore.STORING_A_SLOT * settings.slots());
+        // A store that gets all files at once stalls on some, and ends later.
+        uploads = threads("upload", settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
@@ -83,6 +89,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         Identity identity = messaging.credentials().identity(Role.WORKER);
         seal = new Seal(identity);
         transport = new Transport(settings.listen(), identity, families, this);
+        coreThread = transport.thread();
+        traffic = new BlockTraffic(store, transport, sender, this::onDisconnect);
         var info = new WorkerInfo(
                 settings.id(),
                 settings.machine(),
@@ -97,7 +105,6 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 invite -> onCore(now -> core.receive(invite, List.of(), now)),
                 (leader, cause) -> transport.send(leader, new GateMessage.KeptOut(info, cause)));
         // Before the first heartbeat: building codecs later would stall the thread that makes them.
-        Json.prepare(Message.class);
         Json.prepare(GateMessage.class);
         chores.execute(Work::prepare);
         transport.start();
@@ -122,12 +129,16 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     private void onCore(LongConsumer event) {
-        coreThread.execute(() -> guarded(event));
+        try {
+            coreThread.execute(() -> guarded(event));
+        } catch (RejectedExecutionException _) {
+            LOG.debug("Dropped an event, since the worker has stopped");
+        }
     }
 
     /** A core that has thrown is in an unknown state. Its silence makes the leader move its work. */
     private void guarded(LongConsumer event) {
-        if (!failure.isDone()) {
+        if (!stopped && !failure.isDone()) {
             try {
                 event.accept(nowMillis());
             } catch (RuntimeException | Error e) {
@@ -154,18 +165,24 @@ final class WorkerHost implements WorkerEffects, Receiver {
         }
     }
 
+    @Override
+    public boolean tookAtOnce(String from, Object message, List<byte[]> payloads) {
+        if (!(message instanceof PeerMessage peerMessage)) {
+            return false;
+        }
+        List<Page> pages =
+                message instanceof PeerMessage.Blocks blocks ? traffic.keepInMemory(blocks, payloads) : List.of();
+        if (pages != null) {
+            onCore(now -> core.receive(peerMessage, pages, now));
+        }
+        return pages != null;
+    }
+
     private void storeAndDeliver(PeerMessage.Blocks blocks, List<byte[]> payloads) {
-        List<Page> pages = new ArrayList<>(payloads.size());
         try {
-            for (PeerMessage.Piece piece : blocks.pieces()) {
-                String group = JobPorts.groupOf(blocks.run(), piece.edge());
-                for (int page = 0; page < piece.pages() && pages.size() < payloads.size(); page++) {
-                    pages.add(store.put(group, payloads.get(pages.size())));
-                }
-            }
+            List<Page> pages = traffic.keep(blocks, payloads);
             onCore(now -> core.receive(blocks, pages, now));
         } catch (ReckonException e) {
-            pages.forEach(Page::free);
             onCore(now -> core.couldNotStore(blocks, e, now));
         }
     }
@@ -193,18 +210,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages) {
-        sender.execute(() -> {
-            try {
-                var _ = transport.send(
-                        address,
-                        Lane.BULK,
-                        blocks,
-                        pages.stream().map(store::read).toList());
-            } catch (RuntimeException e) {
-                LOG.debug("Run {}: did not send blocks to {}: {}", blocks.run(), address, e.getMessage());
-                onDisconnect(address);
-            }
-        });
+        traffic.send(address, blocks, pages);
     }
 
     @Override
@@ -311,8 +317,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     /** Returns whether all tasks have ended. */
     boolean stop() {
-        onCore(_ -> core.close());
-        coreThread.shutdown();
+        onCore(_ -> {
+            stopped = true;
+            core.close();
+        });
         transport.close();
         List.of(sender, chores, taskThreads, foldThreads, uploads).forEach(ExecutorService::shutdown);
         try {

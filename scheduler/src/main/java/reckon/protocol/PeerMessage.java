@@ -1,8 +1,6 @@
 package reckon.protocol;
 
 import java.util.List;
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
 
 /** From one worker to another. */
 public sealed interface PeerMessage extends Message {
@@ -11,14 +9,7 @@ public sealed interface PeerMessage extends Message {
     String from();
 
     /** Travels with the pieces' pages as payloads, in order. Without pieces it only asks for an ack. */
-    record Blocks(
-            String run,
-            String from,
-            long sequence,
-
-            @JsonSerialize(using = PackedPieces.Writer.class) @JsonDeserialize(using = PackedPieces.Reader.class)
-            List<Piece> pieces)
-            implements PeerMessage {}
+    record Blocks(String run, String from, long sequence, List<Piece> pieces) implements PeerMessage {}
 
     /** What the receiver does with a block. */
     enum Purpose {

@@ -12,11 +12,11 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Edge;
-import reckon.plan.Json;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.stage.EdgePrices;
 import reckon.protocol.Message;
+import reckon.protocol.Packing;
 
 /** The measurements that are too long for the tests. The first argument names one. */
 final class Experiments {
@@ -236,9 +236,9 @@ final class Experiments {
             if (from instanceof SimulatedCoordinator || to instanceof SimulatedCoordinator) {
                 int direction = from instanceof SimulatedCoordinator ? 0 : 1;
                 long start = cpuNanos.getAsLong();
-                byte[] encoded = Json.BINARY.writeValueAsBytes(packet.message());
+                byte[] encoded = Packing.pack(packet.message());
                 long middle = cpuNanos.getAsLong();
-                Json.BINARY.readValue(encoded, Message.class);
+                Packing.unpack(encoded);
                 codecNanos[0] += direction == 0 ? middle - start : cpuNanos.getAsLong() - middle;
                 // What the leader sends passes here in the middle of a call to the scheduler.
                 scenario.simulation.schedulerNanos -= direction == 0 ? cpuNanos.getAsLong() - start : 0;

@@ -7,9 +7,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import reckon.plan.Json;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
+import reckon.protocol.Packing;
 import reckon.protocol.Report;
 import reckon.protocol.Topology;
 import reckon.simulator.Network.Packet;
@@ -36,7 +36,7 @@ class WireFormatTest {
                 if (!unseen.remove(body.getClass().getName())) {
                     return List.of(packet);
                 }
-                Message decoded = Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(packet.message()), Message.class);
+                Message decoded = Packing.unpack(Packing.pack(packet.message()));
                 assertThat(decoded).usingRecursiveComparison().isEqualTo(packet.message());
                 return List.of(new Packet(decoded, packet.payloads()));
             };

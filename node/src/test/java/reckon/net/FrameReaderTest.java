@@ -1,0 +1,77 @@
+package reckon.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import reckon.peers.Role;
+import reckon.protocol.Message;
+import reckon.protocol.PeerMessage;
+
+class FrameReaderTest {
+    private static final PeerMessage ACK = new PeerMessage.Ack("run", "a", 1, true);
+    private static final byte[] PAYLOAD = {1, 2, 3, 4, 5};
+
+    private final Frames frames = new Frames(List.of(Inbound.Hello.class, Message.class));
+
+    private ByteBuf frame() {
+        return frames.encode(ACK, List.of(new byte[0], PAYLOAD, new byte[0]));
+    }
+
+    @Test
+    void readsFramesHoweverTheirBytesAreCut() {
+        byte[] bytes = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(frame(), Frames.empty(), frame()));
+        for (int step = 1; step <= bytes.length; step++) {
+            var channel = new EmbeddedChannel(new FrameReader());
+            for (int at = 0; at < bytes.length; at += step) {
+                channel.writeInbound(Unpooled.wrappedBuffer(bytes, at, Math.min(step, bytes.length - at)));
+            }
+            assertThat(channel.inboundMessages()).hasSize(2).allSatisfy(read -> {
+                assertThat(frames.messageOf((Frames.Frame) read)).isEqualTo(ACK);
+                assertThat(((Frames.Frame) read).payloads()).containsExactly(new byte[0], PAYLOAD, new byte[0]);
+            });
+        }
+    }
+
+    @Test
+    void readsNothingMoreAfterALengthThatIsWrong() {
+        for (int at : new int[] {0, 8, 12, 20}) {
+            for (int length : new int[] {-1, 2, Integer.MAX_VALUE}) {
+                var channel = new EmbeddedChannel(new FrameReader());
+                assertThatThrownBy(() -> channel.writeInbound(frame().setInt(at, length)))
+                        .isInstanceOf(CorruptedFrameException.class);
+                assertThat(channel.writeInbound(frame())).isFalse();
+            }
+        }
+    }
+
+    @Test
+    void aNodeOfAnotherReleaseIsNotHeard() {
+        Receiver deaf = new Receiver() {
+            @Override
+            public boolean takes(Role sender, Object message) {
+                return true;
+            }
+
+            @Override
+            public void onMessage(String from, Object message, List<byte[]> payloads) {}
+
+            @Override
+            public void onDisconnect(String address) {}
+        };
+        var shared = new Inbound.Shared(frames, deaf, Runnable::run, new AtomicLong(), new ConcurrentHashMap<>());
+        for (Integer format : new Integer[] {null, frames.format + 1, frames.format}) {
+            var channel = new EmbeddedChannel(new FrameReader(), Inbound.accepted(shared));
+            channel.writeInbound(frames.encode(new Inbound.Hello("a:1", Lane.BULK, format), List.of()));
+            assertThat(channel.isOpen()).isEqualTo(format != null && format == frames.format);
+        }
+    }
+}
