@@ -2,56 +2,76 @@
 
 ## The problem
 
-The plan was to leave CSV to DuckDB's reader. Trying it on bad files showed that it changes values without a word,
-even with the types given (2.0.0.1):
+DuckDB's reader changes values without a word, even with the types given (2.0.0.1): `1.5` becomes the BIGINT 2, a DATE loses its
+time, and in `a,b`, `1,2`, `3,4,5`, `6,7,8` the sniffer skips the header and the first row. It also converts every row of a scan that
+keeps 5% of them: 0.56 million rows a second on one core, against 2.2 for a reader that filters first.
 
-| File | DuckDB |
-|---|---|
-| `1.5` in a BIGINT column | 2 |
-| `1.234` in DECIMAL(9,2) | 1.23 |
-| `2027-01-04 10:00:00` in a DATE | the day |
-| `2027-01-04 10:00:00+02` in a TIMESTAMP | 10:00 |
-| `a,b`, `1,2`, `3,4,5`, `6,7,8` | the sniffer skips the header and the first row |
-| a quoted line break above a bad value | the error's line number is too low |
-
-It is also slow for a scan that keeps 5% of the rows, since it converts all of them, and sniffing costs 130 to 170 ms a file.
+So 0.2.0 split usual files in Java, but left three things to DuckDB: sniffing, every other dialect, and every unusual value. It
+guarded each with a list of known faults. Twenty small files showed that such lists are never complete. The sniffer took
+apostrophes for quotes, the cast skipped `PM`, and `null_padding` dropped a field on the second path. Of 2,068 lines, 979 steered the
+sniffer or decided which file could borrow another's reading.
 
 ## The design
 
-Splitting records and converting values are separate steps.
+Say what is accepted, and refuse the rest ("Read every CSV dialect with one reader and strict rules", 747e350).
 
-- **Splitting.** Java splits RFC 4180 text with a one-byte delimiter, 64 bytes at a time, and copies a field out only if
-  its row passes the filters. DuckDB splits any other dialect, with every column as text.
-- **Converting** is the same for both. Usual spellings of numbers and times are read in Java. DuckDB casts each distinct
-  other text, and a cast that would lose digits, a time or an offset fails with its line.
-- **Sniffing.** Up to eight files on a site vote on the types, and a column without values has no vote. Every other file
-  takes the layout of a sniffed file whose header has the same bytes.
-- **Cutting.** A line break is a safe cut if it cannot be inside quotes: the next lone quote is not followed by a
-  delimiter or line end, or there is none within the longest line allowed. Both neighbours find the same place without
-  reading what came before. A test cuts one awkward file into as many as two pieces a byte.
+- **Values.** `input.text` has a grammar for each type, and serves CSV fields, detection and folder keys. DuckDB casts only what needs the
+  run's zone, and intervals, UUIDs, blobs, JSON and nested values. A nested value fits if it is written back as it came.
+- **Records.** One splitter marks the fields of a window, 64 bytes at a time, and looks into none. The filters' columns are converted
+  next, and the others only in the rows that pass. A faster splitter need replace only `Splitter`.
+- **The top of a file.** Each file is read by its own first 32 KiB. Only types are voted on, by up to eight files on a site.
+- **Cutting.** A line break is a safe cut if it cannot be inside quotes: the next lone quote is not followed by a delimiter or line end,
+  or there is none within the longest line allowed. Both neighbours find the same place without reading what came before.
 
-## Measured
+## Choices
 
-Events of the settlement night as CSV, on an EPYC under heavy load from other work, so only the ratios mean much.
-
-| One core | Million rows a second |
-|---|---|
-| DuckDB, sniffing and converting all 21 columns | 0.56 |
-| DuckDB, all columns as text | 0.98 |
-| ours, 17 columns with the settlement filter | 2.2 |
-
-| The whole job on 19.4M events (3.3 GB), the same 8 cores | First run | Later runs |
+| Question | Chosen | Against |
 |---|---|---|
-| Spark, the hand-tuned SQL with the schema given, without Comet | 35.4 s | 21.4 s |
-| Reckon, the SQL as written, 4 workers of 2 slots | 6.6 s | 3.0 to 5.0 s |
+| How do rejects reach a table? | A second source over the same files, and two statements added to the SQL. The scheduler knows nothing of them. | A side output of the scan reads once, but a source may be scanned by several stages, or stop at a limit, so its rejects would depend on the plan. Not built. |
+| Where does a record with a broken quote end? | At its line's end, and a file with `store_rejects` is not cut. | With pieces, the neighbours of a cut can disagree about a broken quote, so rejects would depend on the split size. |
+| A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So totals under a first column of text still pass. |
+| Is `1.10` a code? | Only if `1.1` is in the same sample. | Every amount in cents has such zeros. |
+| `01/02/2027`? | The file's own start must show the order. | 0.2.0 lent one file's order to all with the same header. |
+| `Depot 7,,` directly above words? | Refused without a declared name. | It cannot be told from the header `id,,` above a record of words. |
+| UTF-8 without a mark, under `encoding = 'windows-1252'`? | Read as named. | It is valid in both, so a refusal would be a guess. |
 
-Reckon's output equalled the reference. The full night of 200M events was not run as CSV.
+The JDK's gzip reader ends in silence at anything that is not another member, so Commons Compress reads gzip. The zstd reader overlooks up to
+three bytes after a frame; three zeros are appended, which makes any such rest a bad frame. Four files, cut at 1,459 lengths, were all
+refused. A flipped bit is found only if the writer gave a checksum, which DuckDB's zstd does not.
+
+## Size
+
+We expected the code to shrink, and it grew. The guesses went, but DuckDB had also supplied the other dialects, type detection and `strptime`.
+
+| Lines | 0.2.0 | Now |
+|---|---|---|
+| Finding the header and dialect, and the survey | 979 | 751 |
+| Text to values, and detecting types | 246 | 817 |
+| Splitting, encodings, options, checks, rejects, messages | 843 | 2,256 |
+| All | 2,068 | 3,824 |
+
+## Speed
+
+A night of 16 million events (2.7 GB), on an EPYC whose 32 cores had a load of 70 to 120. Both versions ran at the same time, so only
+the ratios mean much. The new figures include the hashing of all bytes read, and the other changes of 0.3.0. The outputs were equal.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| One core, 17 columns of the 4% of rows that pass, MB/s (median of 12) | 868 | 853 |
+| One core, 17 columns of all rows, MB/s (median of 8) | 248 | 281 |
+| The settlement on 2 workers, first run, two tries | 6.1 and 10.0 s | 7.2 and 10.4 s |
+| The same, fifth to seventh run (median of 6) | 3.2 s | 3.4 s |
+| Processor time of the workers in those | 6.1 s | 6.4 s |
+
+So the scan is level, and the whole job about 5% slower. The first admission costs the coordinator more, since its Java is not yet compiled.
+`store_rejects` converts every column of every row twice: 4.5 s against 1.4 s, one after the other on 8 cores.
+
+Three ideas for the splitter gained nothing that could be measured: a mask of delimiters alone, reads of 64 KiB, and one test for all bytes
+up to the comma. The last gave 7%, but lost it to the branch that semicolons need.
 
 ## Files as people save them
 
-One small file was saved in 72 ways and run through a cluster with declared columns. 44 gave the clean rows, and 18 an
-error naming the file and cause. Nine of the other ten had different content, and gave it. In the last, a line of delimiters became a row
-of NULLs, as in DuckDB. These runs led to three fixes: titles padded with delimiters, lines of spaces, and spaces around a boolean.
-
-Without declared columns, a lone file with `n/a` or `1,250.75` among its numbers gets a text column, as in DuckDB.
-Nothing is lost, but the manual tells nightly pipelines to declare.
+A depot's file was saved in 76 ways and run on a cluster, with declared and with detected types. None was misread. 45 and 43 gave the
+clean rows, and 24 and 26 an error. The others had different content, and gave it. Excel's line `sep=,` was refused, and is now passed.
+Reading the new code found two silent faults that no generated file had: very many blank lines hid the records below them, and under
+`names` an error page with a comma was an empty file.
