@@ -34,11 +34,12 @@ record ReferenceTable(Session session, String name) {
                 .toList();
     }
 
-    /** Of the values' text, which also tells apart those that compare as equal. */
+    /** Of the values' text, which also tells apart those that compare as equal. Only a NaN may lose its sign. */
     private String digest(List<Column> columns, String rows) {
         String texts = Sql.commas(
                 columns,
-                column -> "CAST(" + ExprWriter.cast(Sql.identifier(column.name()), column.type()) + " AS VARCHAR)");
+                column -> "replace(CAST(" + ExprWriter.cast(Sql.identifier(column.name()), column.type())
+                        + " AS VARCHAR), '-nan', 'nan')");
         return String.valueOf(session.evaluate("SELECT sum(hash(" + texts + ")) FROM " + rows));
     }
 }

@@ -191,4 +191,11 @@ class PublishedTypesTest {
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
                 .hasMessageContainingAll(names);
     }
+
+    @Test
+    void aNanOfEitherSignStaysANan() {
+        engine.check(
+                "CREATE TABLE nans AS SELECT ['nan', '-nan'][i + 1]::DOUBLE AS x, [i] AS l FROM 't/*.parquet', range(500)",
+                InProcess.OPTIONS);
+    }
 }
