@@ -18,6 +18,7 @@ import reckon.api.ApiServer;
 import reckon.api.Route;
 import reckon.gate.GateMessage;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.net.Receiver;
 import reckon.net.Seal;
@@ -156,8 +157,17 @@ public final class CoordinatorNode implements AutoCloseable {
             if (firstWorkers.size() < LARGE_CLUSTER_WORKERS
                     && firstWorkers.add(address)
                     && firstWorkers.size() == LARGE_CLUSTER_WORKERS) {
-                var _ = startRehearsal(started.join().scratch().resolve("large-rehearsal"), Rehearsal::planLarge);
+                var _ = startRehearsal(
+                        started.join().scratch().resolve("large-rehearsal"),
+                        folder -> Rehearsal.planLarge(folder, this::hasWork));
             }
+        }
+
+        private boolean hasWork() {
+            return leadership
+                            .filter(leader -> !leader.admission().underWay().isEmpty())
+                            .isPresent()
+                    || !started.join().majority().read(LedgerView::undecided).isEmpty();
         }
 
         @Override

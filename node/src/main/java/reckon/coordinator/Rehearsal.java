@@ -12,7 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.IOUtils;
 import reckon.api.ApiJson;
@@ -24,18 +25,20 @@ import reckon.input.RemoteSite;
 import reckon.ledger.Command;
 import reckon.ledger.PublishedRuns;
 import reckon.plan.RunSettings;
-import reckon.plan.SourceSpec;
 import reckon.planner.PlanOptions;
 import reckon.protocol.Work;
+import reckon.sample.MadeUpJob;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import reckon.warehouse.Warehouse;
 
-/** A small made-up pipeline, so that the first real one does not pay for loading and compiling the planner. */
+/** Plans made-up pipelines, so that the first real one does not pay for loading and compiling the planner. */
 public final class Rehearsal {
     private static final int FILES = 12;
     private static final int ROWS_PER_FILE = 3000;
     private static final int PLANS = 4;
+    private static final int LARGE_PLANS = 12;
+    private static final int LARGE_ROWS = 80_000;
     private static final PlanOptions.Cluster CLUSTER = new PlanOptions.Cluster(4, 4, 8, 1 << 30);
     private static final String ROWS = """
             SELECT hash(range, $file) % 50000 AS id, 'k' || range % 7 AS kind, (range % 90)::INT AS team, hex(hash(range)) AS label,
@@ -67,50 +70,59 @@ public final class Rehearsal {
     static void plan(Path folder) throws IOException {
         PipelineRequest request = prepare(folder, ROWS_PER_FILE);
         try (LocalSite site = LocalSite.ofMadeUpFiles()) {
-            admit(request, site, CLUSTER, () -> Catalog.shared(site, request.input(), request.input()));
+            for (int i = 0; i < PLANS; i++) {
+                admit(request, site, CLUSTER, Catalog.shared(site, request.input(), request.input()));
+            }
         }
     }
 
-    /** Has the loops over machines, files and tasks compiled. It takes seconds, which only a large cluster gets back. */
-    static void planLarge(Path folder) throws IOException {
-        PipelineRequest request = prepare(folder, ROWS_PER_FILE);
+    /**
+     * Has the planner's rules, and the loops over machines, files and tasks, compiled. It takes seconds, which only a
+     * large cluster gets back.
+     *
+     * @param busy whether there is real work, which ends it
+     */
+    static void planLarge(Path folder, BooleanSupplier busy) throws IOException {
+        MadeUpJob.write(folder, 1, LARGE_ROWS, 1);
+        PipelineRequest request = ApiJson.MAPPER.convertValue(
+                Map.of("sql", MadeUpJob.sql(), "input", folder.toString()), PipelineRequest.class);
         try (LocalSite site = LocalSite.ofMadeUpFiles()) {
-            SourceSpec spec =
-                    new SourceSpec(SourceSpec.Format.PARQUET, List.of("rows-0.parquet"), new TreeMap<>(), false);
-            InputSite.Survey real = site.survey(new InputSite.SurveyRequest(request.input(), spec));
+            Map<InputSite.SurveyRequest, InputSite.Survey> surveys = new ConcurrentHashMap<>();
             SortedMap<String, RemoteSite> machines = new TreeMap<>();
             for (int machine = 0; machine < MadeUpSite.MACHINES; machine++) {
-                machines.put("m" + machine, new MadeUpSite(machine, site, real));
+                machines.put(
+                        "m" + machine,
+                        new MadeUpSite(machine, site, asked -> surveys.computeIfAbsent(asked, site::survey)));
             }
-            admit(
-                    request,
-                    site,
-                    new PlanOptions.Cluster(machines.size(), machines.size(), machines.size(), 1 << 30),
-                    () -> Catalog.onMachines(machines, MadeUpSite.FILES, site, request.input(), request.input()));
+            var cluster = new PlanOptions.Cluster(machines.size(), machines.size(), machines.size(), 1 << 30);
+            for (int i = 0; i < LARGE_PLANS && !busy.getAsBoolean(); i++) {
+                admit(
+                        request,
+                        site,
+                        cluster,
+                        Catalog.onMachines(machines, MadeUpSite.FILES, site, request.input(), request.input()));
+            }
         }
     }
 
     /** Takes a request as far as admission would, but records nothing. */
-    private static void admit(
-            PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Supplier<Catalog> catalog) {
-        for (int i = 0; i < PLANS; i++) {
-            Billing billing = Planning.with(
-                    request,
-                    Instant.now(),
-                    catalog.get(),
-                    site,
-                    PublishedView.of(Warehouse.open(request.input()), null),
-                    cluster,
-                    planning -> new Billing(request, planning));
-            Command.Admit admit = new Submission("", request, Instant.now(), 0)
-                    .command(
-                            billing,
-                            billing.night(Instant.now(), UnaryOperator.identity(), ""),
-                            new PublishedRuns(List.of()));
-            var _ = new Work(
-                            AdmittedPlan.decode(admit.plan()).stages(),
-                            new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))
-                    .encode();
-        }
+    private static void admit(PipelineRequest request, InputSite site, PlanOptions.Cluster cluster, Catalog catalog) {
+        Billing billing = Planning.with(
+                request,
+                Instant.now(),
+                catalog,
+                site,
+                PublishedView.of(Warehouse.open(request.input()), null),
+                cluster,
+                planning -> new Billing(request, planning));
+        Command.Admit admit = new Submission("", request, Instant.now(), 0)
+                .command(
+                        billing,
+                        billing.night(Instant.now(), UnaryOperator.identity(), ""),
+                        new PublishedRuns(List.of()));
+        var _ = new Work(
+                        AdmittedPlan.decode(admit.plan()).stages(),
+                        new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))
+                .encode();
     }
 }

@@ -2,12 +2,7 @@ package reckon.worker;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.io.FileUtils;
-import org.apache.commons.io.IOUtils;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.input.RowSampler;
@@ -29,17 +23,16 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Planner;
 import reckon.planner.rewrite.ReadFields;
 import reckon.protocol.Topology;
+import reckon.sample.MadeUpJob;
 import reckon.sample.SampledStatistics;
 import reckon.schedule.RunRequest;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
-import reckon.sql.Databases;
-import reckon.sql.Sql;
 import reckon.task.Kernel;
 import reckon.task.MemorySplit;
 
 /**
- * Runs a made-up pipeline on a {@link PlayedCluster}. The real planner plans it, so that it uses whatever real plans
+ * Runs the {@link MadeUpJob} on a {@link PlayedCluster}. The real planner plans it, so that it uses whatever real plans
  * use, and pinning it warms what a worker does for an admission.
  */
 final class PlayedRuns implements AutoCloseable {
@@ -84,7 +77,7 @@ final class PlayedRuns implements AutoCloseable {
         }
         try (Kernel kernel = new Kernel(scratch, 1, memory)) {
             if (!plans.containsKey(number)) {
-                write(input, number);
+                MadeUpJob.write(input, number, rows, variant.rowGroups());
                 plans.put(number, PlanningThread.call(() -> plan(input.toString(), variant), () -> {
                     if (stopped.getAsBoolean()) {
                         throw new CancellationException();
@@ -104,24 +97,6 @@ final class PlayedRuns implements AutoCloseable {
         }
     }
 
-    private void write(Path input, int variant) throws IOException {
-        Files.createDirectories(input);
-        String script = resource("warm-up-input.sql")
-                .replace("$variant", "" + variant)
-                .replace("$rows", "" + rows)
-                .replace("$group", "" + rows / VARIANTS.get(variant).rowGroups());
-        for (String table : List.of("items", "owners", "cells")) {
-            script = script.replace(
-                    "$" + table, Sql.literal(input.resolve(table + ".parquet").toString()));
-        }
-        try (Connection database = Databases.open(Databases.Settings.reading(List.of(input)));
-                Statement statement = database.createStatement()) {
-            statement.execute(script);
-        } catch (SQLException e) {
-            throw new IOException(e.getMessage(), e);
-        }
-    }
-
     private StagePlan plan(String input, Variant variant) {
         int workers = variant.workers();
         PlanOptions options = PlanOptions.defaults(new PlanOptions.Cluster(workers, workers, workers, 1 << 30))
@@ -129,10 +104,7 @@ final class PlayedRuns implements AutoCloseable {
         try (LocalSite site = LocalSite.ofMadeUpFiles();
                 Catalog catalog = Catalog.shared(site, input, input)) {
             Pipeline pipeline = Binder.bind(
-                    "warm-up",
-                    resource("warm-up.sql"),
-                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
-                    catalog::pin);
+                    "warm-up", MadeUpJob.sql(), new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
             try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
                 StagePlan plan = Planner.plan(pipeline, statistics, options).plan();
                 return new StagePlan(
@@ -142,14 +114,6 @@ final class PlayedRuns implements AutoCloseable {
                         plan.rounds(),
                         plan.tables());
             }
-        }
-    }
-
-    private static String resource(String name) {
-        try {
-            return IOUtils.resourceToString("/reckon/worker/" + name, StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RehearsalTest {
     @Test
     void plansForAMadeUpCluster(@TempDir Path folder) {
-        assertThatCode(() -> Rehearsal.planLarge(folder)).doesNotThrowAnyException();
+        assertThatCode(() -> Rehearsal.planLarge(folder, afterOnePlan())).doesNotThrowAnyException();
     }
 
     @Test
@@ -20,6 +22,11 @@ class RehearsalTest {
         Files.createFile(Files.createDirectory(folder.resolve("ledger")).resolve("member.json"));
         Path scratch = Files.createDirectory(folder.resolve("scratch"));
 
-        assertThatCode(() -> Rehearsal.planLarge(scratch)).doesNotThrowAnyException();
+        assertThatCode(() -> Rehearsal.planLarge(scratch, afterOnePlan())).doesNotThrowAnyException();
+    }
+
+    private static BooleanSupplier afterOnePlan() {
+        AtomicBoolean asked = new AtomicBoolean();
+        return () -> asked.getAndSet(true);
     }
 }

@@ -1,4 +1,4 @@
--- A pipeline over warm-up-input.sql with what batch jobs are commonly made of. Its results mean nothing.
+-- A pipeline over made-up-input.sql with what batch jobs are commonly made of. Its results mean nothing.
 CREATE VIEW owners AS
 SELECT * FROM read_parquet('owners.parquet')
 QUALIFY row_number() OVER (PARTITION BY owner ORDER BY seen DESC, flag, share) = 1;
@@ -9,7 +9,7 @@ QUALIFY row_number() OVER (PARTITION BY colour, x, y ORDER BY since DESC, low, s
 
 CREATE VIEW items AS
 SELECT i.*, o.flag
-FROM (SELECT * FROM read_parquet('items.parquet')
+FROM (SELECT * FROM read_parquet('items*.parquet')
       QUALIFY row_number() OVER (PARTITION BY id, kind, part ORDER BY edition DESC, seen DESC, code) = 1) i
 LEFT JOIN owners o USING (owner)
 WHERE kind IN ('kind 1', 'kind 3', 'kind 8') AND state = 'usual' AND moment::DATE = DATE '2020-01-01';
