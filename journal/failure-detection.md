@@ -54,7 +54,7 @@ times, whose slowest averages 1.76; the simulator's log-normal times have a long
   silence. A run of 21 short stages on 4 workers went from 5.2 s to 34.2 s. Now a second complaint makes one end sit
   out, and it takes 9.7 s.
 - **Handing over when most workers are lost.** A leader that was idle or new had lost none, so it stayed though it could
-  reach none; and dead workers made a healthy leader hand over. Now followers pass on the knocks that they hear.
+  reach none; and dead workers made a healthy leader hand over. Now followers pass on the probes that they hear.
 
 ## Who sits out after a lost race
 
@@ -83,7 +83,7 @@ Still wrong: where a machine has lost a sixth of its links, 7 to 9 workers at th
 ## Overload
 
 With several workers to a core every process stalls for seconds. Each false loss moves partitions and redoes work, which
-stalls others. A longer fixed limit would cost every real loss its seconds, so `Patience` sets the limit to three times the
+stalls others. A longer fixed limit would cost every real loss its seconds, so the failure detector sets the limit to three times the
 stall that 3 plus 2% of the machines have had lately. A few dead machines never raise it. Workers that are still silent
 count for at most 0.8 s, so a lost rack is noticed after 2.5 s, and one that comes back counts for no more than it was allowed.
 
@@ -100,7 +100,7 @@ In the simulator, 168 workers on 21 cores that stood still for a fifth of the ti
 a task had used up its 24 attempts. Now they take 120 s with stalls of 0.3 s and 143 s with stalls of 1 s, against 112 s
 without, and redo nothing.
 
-Once the simulator charged the leader for messages, 4,000 workers never came up. Each knocked every 100 ms until it was
+Once the simulator charged the leader for messages, 4,000 workers never came up. Each probed every 100 ms until it was
 invited, and then beat as often until told otherwise, so the leader fell 3 s further behind every second. Now a coordinator that owes
 an answer is asked less often, and the invitation carries a pace that counts those still to join. All are up after 3.5 s.
 
