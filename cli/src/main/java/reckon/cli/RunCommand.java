@@ -81,7 +81,7 @@ final class RunCommand implements Callable<Integer> {
 
     static JsonNode follow(Client client, PipelineRequest request) {
         try (ProgressDisplay progress = new ProgressDisplay()) {
-            return client.run(request, progress);
+            return client.run(request, progress, progress);
         }
     }
 

@@ -47,34 +47,46 @@ public final class Client {
 
     /** Submits a run or attaches to it, and returns its last status. */
     public JsonNode run(PipelineRequest request, Consumer<JsonNode> onProgress) {
-        JsonNode run = post("/v1/runs", request);
+        return run(request, _ -> {}, onProgress);
+    }
+
+    /** @param onAdmission is given the submission now and then, until it is in the ledger */
+    public JsonNode run(PipelineRequest request, Consumer<JsonNode> onAdmission, Consumer<JsonNode> onProgress) {
+        String admission = runPath(String.valueOf(request.key())) + "/admission";
+        JsonNode run = post("/v1/runs", request, () -> get(admission).ifPresent(onAdmission));
         while (!hasEnded(run)) {
             onProgress.accept(run);
             // By id, since another client may start the key again as soon as this run has failed.
             String path = runPath(run.path("key").asString()) + WAIT + "&id="
                     + encode(run.path("run_id").asString());
-            run = call(path, null).orElseThrow(() -> new NoMajorityException("the ledger no longer knows the run"));
+            run = get(path).orElseThrow(() -> new NoMajorityException("the ledger no longer knows the run"));
         }
         return run;
     }
 
     /** Empty when there is no such thing. */
     public Optional<JsonNode> get(String path) {
-        return call(path, null);
+        return call(path, null, () -> {});
     }
 
     public JsonNode post(String path, Object body) {
-        return tryPost(path, body)
+        return post(path, body, () -> {});
+    }
+
+    private JsonNode post(String path, Object body, Runnable meanwhile) {
+        return call(withTicket(path), body, meanwhile)
                 .orElseThrow(
                         () -> new ReckonException(ReckonException.Kind.USAGE, path + " is unknown to this cluster"));
     }
 
     /** Empty when there is no such thing. */
     public Optional<JsonNode> tryPost(String path, Object body) {
-        return call(
-                path + WAIT + "&ticket="
-                        + Long.toHexString(ThreadLocalRandom.current().nextLong()),
-                body);
+        return call(withTicket(path), body, () -> {});
+    }
+
+    private static String withTicket(String path) {
+        return path + WAIT + "&ticket="
+                + Long.toHexString(ThreadLocalRandom.current().nextLong());
     }
 
     public static boolean hasEnded(JsonNode run) {
@@ -90,7 +102,7 @@ public final class Client {
         return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 
-    private Optional<JsonNode> call(String path, @Nullable Object body) {
+    private Optional<JsonNode> call(String path, @Nullable Object body, Runnable meanwhile) {
         Map<Address, String> troubles = new LinkedHashMap<>();
         Duration timeout = SHORTEST_TIMEOUT;
         long giveUp = System.nanoTime() + patience.toNanos();
@@ -108,6 +120,7 @@ public final class Client {
                         return Optional.empty();
                     }
                     case 202 -> {
+                        meanwhile.run();
                         next = current;
                         giveUp = System.nanoTime() + patience.toNanos();
                     }

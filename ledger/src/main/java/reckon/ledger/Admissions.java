@@ -119,7 +119,7 @@ final class Admissions {
 
     /** Asked at the commit, when the run's series and rows are known, and every run that numbered before it has ended. */
     Optional<Refused> unlessFirstBill(Run run, Set<String> series) {
-        return Twins.atCommit(run, series, rivals(book.runs(), run.profile()));
+        return Twins.atCommit(run, series, rivals(book.runs(), run.profile()), book.published());
     }
 
     private Optional<Refused> twinAmong(List<Run> runs, Command.Admit admit) {

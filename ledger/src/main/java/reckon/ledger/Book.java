@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
+import reckon.plan.night.Night;
 
 /** The ledger's contents. {@link LedgerState} holds the rules by which they change. */
 final class Book implements LedgerView {
@@ -210,6 +212,13 @@ final class Book implements LedgerView {
                     .toList());
         }
         return published;
+    }
+
+    @Override
+    public boolean isSecondBill(Run run, Night night, Set<String> drawnFrom) {
+        return new Admissions(this, new Turns(this))
+                .unlessFirstBill(run.billing(night), drawnFrom)
+                .isPresent();
     }
 
     @Override

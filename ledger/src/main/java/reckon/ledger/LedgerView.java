@@ -2,11 +2,13 @@ package reckon.ledger;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
+import reckon.plan.night.Night;
 
 /** Reads of the ledger as of the last applied entry. What they return never changes. */
 public interface LedgerView {
@@ -39,6 +41,9 @@ public interface LedgerView {
 
     /** The committed runs, as {@code published/} shows them once all are visible. */
     PublishedRuns published();
+
+    /** Whether the run would be refused if it committed now, with these samples and drawing from these series. */
+    boolean isSecondBill(Run run, Night night, Set<String> series);
 
     /** The latest submissions that were turned away, oldest first. */
     List<Refusal> refusals();

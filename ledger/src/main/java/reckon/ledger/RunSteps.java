@@ -12,6 +12,7 @@ import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.night.Night;
 
 /** The rules for a run between its admission and its end. */
 final class RunSteps {
@@ -112,15 +113,17 @@ final class RunSteps {
             }
             drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
         }
-        Run sampled = publish.night() == null ? run : run.billing(publish.night());
-        Optional<Refused> twin = admissions.unlessFirstBill(sampled, drawn.keySet());
+        Night night = publish.night();
+        Optional<Refused> twin = admissions.unlessFirstBill(night == null ? run : run.billing(night), drawn.keySet());
         if (twin.isPresent()) {
             book.note(new Refusal(run.key(), run.admittedAtMillis(), twin.get().message()));
             fail(run, twin.get().message(), publish.summary());
             return twin.get();
         }
         return commit(
-                sampled, new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""), publish);
+                night == null ? run : run.billing(night.kept()),
+                new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""),
+                publish);
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {

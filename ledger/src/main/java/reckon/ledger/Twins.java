@@ -1,11 +1,13 @@
 package reckon.ledger;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.PublishedPath;
 import reckon.plan.night.Night;
 
 /**
@@ -49,21 +51,61 @@ final class Twins {
     }
 
     /** @param series those that the run is about to draw from */
-    static Optional<Refused> atCommit(Run run, Set<String> series, List<Run> rivals) {
+    static Optional<Refused> atCommit(Run run, Set<String> series, List<Run> rivals, PublishedRuns published) {
         Night night = run.profile().night();
         if (night == null || night.mayOverlap()) {
             return Optional.empty();
         }
+        List<PublishedPath> leftOut =
+                night.leavesOut().stream().map(PublishedPath::new).toList();
         for (Run rival : rivals.reversed()) {
             Night earlier = rival.profile().night();
-            Optional<String> shared = series.stream()
-                    .filter(name -> rival.result().drawn().containsKey(name))
-                    .findFirst();
-            if (earlier != null && shared.isPresent() && night.repeats(earlier)) {
-                return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), shared.get())));
+            if (earlier == null && rival.digest().equals(night.formerDigest())) {
+                return Optional.of(new Refused(
+                        Reason.ALREADY_BILLED,
+                        "This night is already billed: key '%s' drew from the same series, and published mostly the same rows."
+                                        .formatted(rival.key())
+                                + WAYS_ON.formatted(rival.key())));
+            }
+            if (earlier == null || !rival.state().isCommitted()) {
+                continue;
+            }
+            if (leavesOut(leftOut, rival, published)) {
+                // An operator has had these rows billed anew, and from then on that run stands for them.
+                if (earlier.mayOverlap() && night.repeats(earlier)) {
+                    break;
+                }
+                continue;
+            }
+            Optional<String> deed = series.stream()
+                    .filter(rival.result().drawn()::containsKey)
+                    .findFirst()
+                    .map("drew from the series '%s'"::formatted)
+                    .or(() -> tableOfSamePipeline(run, rival).map("wrote the table %s"::formatted));
+            if (deed.isPresent() && night.repeats(earlier)) {
+                return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), deed.get())));
             }
         }
         return Optional.empty();
+    }
+
+    /** What a replaced run billed no longer counts, and a retired one's rows were given up with {@code --forget}. */
+    private static boolean leavesOut(List<PublishedPath> paths, Run rival, PublishedRuns published) {
+        return paths.stream()
+                .anyMatch(path -> published.wouldShow(rival, path)
+                        || published.replacementOf(rival.key()).isPresent());
+    }
+
+    /** Without a series, a pipeline is known by a table, and by the keys among which it looks for its earlier runs. */
+    private static Optional<String> tableOfSamePipeline(Run run, Run rival) {
+        boolean looksForIt = Objects.requireNonNull(rival.profile().night()).leavesOut().stream()
+                .map(PublishedPath::new)
+                .anyMatch(path -> path.matchesKey(run.key()) && path.matchesKey(rival.key()));
+        return run.profile().tables().stream()
+                .filter(table -> !run.drawsNumbers()
+                        && looksForIt
+                        && rival.profile().tables().contains(table))
+                .findFirst();
     }
 
     private static boolean isIdentical(String digest, @Nullable Night night, Run rival) {
@@ -74,16 +116,23 @@ final class Twins {
         boolean billedNothing =
                 rival.state().isCommitted() && rival.result().drawn().isEmpty();
         // Two nights without a row look alike, and neither is a second bill.
-        return night.identity().equals(earlier.identity()) && (night.mayOverlap() || !billedNothing);
+        return night.identity().equals(earlier.identity())
+                && (!night.leavesOut().isEmpty() || !billedNothing);
     }
 
-    private static String explain(Night night, String key, String series) {
-        String start = "This night is already billed: key '%s' drew from the series '%s', for the same variables and "
-                .formatted(key, series);
+    private static String explain(Night night, String key, String deed) {
+        String start = "This night is already billed: key '%s' %s, for the same variables and ".formatted(key, deed);
         if (!night.covers().isEmpty()) {
             return start + "the same published runs." + WAYS_ON.formatted(key);
         }
-        return start + "mostly the same rows of " + night.sources().getFirst().name() + "." + WAYS_ON.formatted(key)
+        String rows =
+                start + "mostly the same rows of " + night.sources().getFirst().name() + ".";
+        if (!night.leavesOut().isEmpty()) {
+            return rows + " This pipeline leaves out only published/" + String.join(", published/", night.leavesOut())
+                    + ", where that run is not. Widen the path, or list the table's former name too."
+                    + WAYS_ON.formatted(key);
+        }
+        return rows + WAYS_ON.formatted(key)
                 + " If this is another night, because those rows are a reference table or hold many nights, let the"
                 + " pipeline read a variable that names the night, as in getvariable('day') with --set day=...";
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
@@ -19,6 +20,7 @@ import reckon.ledger.Run;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.StagePlan;
 import reckon.plan.night.Night;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,8 +53,8 @@ final class Admission {
     }
 
     /** The submissions that have not reached the ledger, oldest first. */
-    List<Submission> underWay() {
-        return tickets.stream().map(ticket -> ticket.submission).toList();
+    List<Ticket> underWay() {
+        return List.copyOf(tickets);
     }
 
     /** Ends the key's submissions that have not reached the ledger, and returns the first. */
@@ -78,8 +80,7 @@ final class Admission {
                     .isPresent()) {
                 throw Majority.asMistake(Reply.Refused.retired(key));
             }
-            Prepared prepared =
-                    PlanningThread.call(() -> prepare(ticket.submission, ticket.laps), () -> requireWanted(ticket));
+            Prepared prepared = PlanningThread.call(() -> prepare(ticket, null), () -> requireWanted(ticket));
             Command.Admit admit = prepared.admit();
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket.laps))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
@@ -121,22 +122,23 @@ final class Admission {
         return (Reply.Admitted) laps.time("ledger", () -> services.majority().require(admit));
     }
 
-    /** Plans for what is visible now. The ledger starts the run only if that is still so at its turn. */
-    Command.Admit plan(Submission submission, Laps laps) {
-        return prepare(submission, laps).admit();
+    /** Plans for what is visible now, over the input that the first plan pinned. */
+    Command.Admit planAgain(Submission submission, StagePlan first) {
+        return prepare(new Ticket(submission), new PinnedInput(first.sources())).admit();
     }
 
     ObjectNode explain(PipelineRequest request) {
         PublishedView view = new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
-        return services.planning().with(request, Instant.now(), view, scheduler, new Laps(), Planning::explain);
+        return services.planning()
+                .with(request, Instant.now(), view, _ -> true, scheduler, new Laps(), Planning::explain);
     }
 
     /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */
-    private Prepared prepare(Submission submission, Laps laps) {
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned) {
         while (true) {
             PublishedRuns published = visibleRuns();
             try {
-                return prepare(submission, published, laps);
+                return prepare(ticket, pinned, published);
             } catch (ReckonException e) {
                 if (retired(visibleRuns()) == retired(published)) {
                     throw e;
@@ -151,16 +153,28 @@ final class Admission {
                 .count();
     }
 
-    private Prepared prepare(Submission submission, PublishedRuns published, Laps laps) {
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, PublishedRuns published) {
+        Submission submission = ticket.submission;
+        Laps laps = ticket.laps;
         PipelineRequest request = submission.request();
         PublishedView view = new PublishedView(published, services.warehouse(), submission.key(), request.replaces());
         Billing billing = services.planning()
-                .with(request, submission.time(), view, scheduler, laps, planning -> new Billing(request, planning));
+                .with(
+                        request,
+                        submission.time(),
+                        view,
+                        path -> pinned == null || pinned.has(path),
+                        scheduler,
+                        laps,
+                        planning -> new Billing(request, planning));
+        if (pinned != null) {
+            pinned.requireUnchangedIn(billing.stages().sources());
+        }
         InputFiles input = services.planning().inputOf(request, scheduler);
         laps.time(
                 "writers",
                 () -> new Delivery(input, request.expect())
-                        .awaitWriters(billing.stages().sources()));
+                        .awaitWriters(billing.stages().sources(), ticket::waitFor));
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         Night night = laps.time("twins", () -> repeats.nightOf(submission));

@@ -1,6 +1,7 @@
 package reckon.coordinator;
 
 import java.util.List;
+import java.util.SortedMap;
 import reckon.api.PipelineRequest;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -12,8 +13,14 @@ import tools.jackson.core.JacksonException;
  * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
  *
  * @param covers the keys of the runs that a roll-up reads
+ * @param numberedColumns for each table, those that are made from drawn numbers
  */
-record AdmittedPlan(PipelineRequest request, StagePlan stages, Explanation explanation, List<String> covers) {
+record AdmittedPlan(
+        PipelineRequest request,
+        StagePlan stages,
+        Explanation explanation,
+        List<String> covers,
+        SortedMap<String, List<String>> numberedColumns) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
     private static final StoredFormat FORMAT = new StoredFormat(2);
 

@@ -6,9 +6,11 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -28,7 +30,9 @@ import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.night.RowSample;
 import reckon.planner.Planned;
+import reckon.planner.estimate.Lookup;
 import reckon.planner.rewrite.LeavesOutBilled;
+import reckon.planner.rewrite.NumberedColumns;
 import reckon.planner.rewrite.ReadFields;
 import reckon.sql.Wording;
 
@@ -57,12 +61,15 @@ final class Billing {
     private final List<Source> othersTables;
     private final boolean rollsUp;
     private final boolean leavesOutBilled;
+    private final List<String> leavesOut;
+    private final SortedMap<String, List<String>> numberedColumns;
 
     Billing(PipelineRequest request, Planning planning) {
         this.request = request;
         planned = planning.plan();
         sources = new ArrayList<>(planned.plan().sources());
         variables = Wording.variablesRead(request.sql(), request.variables());
+        numberedColumns = NumberedColumns.of(planning.pipeline());
         List<Integer> bySize = scannedSources(planned.plan()).stream()
                 .filter(index -> sources.get(index).rows() > 0 && !isOwnTable(index))
                 .sorted(Comparator.comparingLong(index -> -sources.get(index).rows()))
@@ -72,8 +79,16 @@ final class Billing {
                 .filter(source -> source.spec().published())
                 .toList();
         rollsUp = !bySize.isEmpty() && sources.get(bySize.getFirst()).spec().published();
-        leavesOutBilled = drawsNumbers() && LeavesOutBilled.in(planning.pipeline(), this::isOwnTable);
-        if (drawsNumbers()) {
+        leavesOutBilled = LeavesOutBilled.in(planning.pipeline(), this::isOwnTable, index -> !isOwnTable(index));
+        // A table's former name is not the pipeline's own. Only what it bills from cannot be such a table.
+        IntPredicate isInput =
+                index -> !sources.get(index).spec().published() || (rollsUp && index == bySize.getFirst());
+        leavesOut = Planning.publishedPaths(IntStream.range(0, sources.size())
+                .filter(index -> !isInput.test(index)
+                        && LeavesOutBilled.in(planning.pipeline(), other -> other == index, isInput))
+                .mapToObj(sources::get)
+                .toList());
+        if (drawsNumbers() || leavesOutBilled) {
             List<Source> read = ReadFields.of(planning.pipeline());
             bySize.stream()
                     .filter(index -> !sources.get(index).spec().published())
@@ -98,6 +113,10 @@ final class Billing {
 
     boolean drawsNumbers() {
         return planned.plan().drawsNumbers();
+    }
+
+    SortedMap<String, List<String>> numberedColumns() {
+        return numberedColumns;
     }
 
     boolean leavesOutBilled() {
@@ -128,7 +147,8 @@ final class Billing {
                         ? distinguish.apply(hashOf(List.of(work, describe(PinnedFile::fingerprint), othersFiles())))
                         : "",
                 formerDigest,
-                leavesOutBilled || request.again(),
+                request.again(),
+                leavesOut,
                 values,
                 hashOf(List.of(
                         Wording.tokens(request.sql()),
@@ -152,7 +172,15 @@ final class Billing {
         // Otherwise nothing could tell the next night from this one.
         boolean whole =
                 small || (variables.isEmpty() && sampled.isEmpty() && readsRepeatingRows(index, read, planning));
-        sources.set(index, RowSampler.ask(source, whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED));
+        Optional<Lookup> lookup = whole && sampled.isEmpty()
+                ? Lookup.into(index, planning.pipeline(), planning.statistics())
+                : Optional.empty();
+        sources.set(
+                index,
+                RowSampler.ask(
+                        source,
+                        whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED,
+                        lookup.map(Lookup::keys).orElse(List.of())));
         boolean text = source.spec().format() == SourceSpec.Format.CSV;
         sampled.add(new Night.Billed(
                 index,
@@ -165,6 +193,8 @@ final class Billing {
                                 .sorted()
                                 .toList()),
                 hashOf(List.of(source.spec().options(), text ? request.timeZone() : "")),
+                source.rows(),
+                lookup.map(Lookup::by).orElse(null),
                 small ? null : RowSampler.filesOf(source),
                 RowSample.NONE));
     }

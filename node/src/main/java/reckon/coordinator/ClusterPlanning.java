@@ -10,6 +10,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
 import reckon.input.InputFiles;
@@ -46,6 +47,7 @@ final class ClusterPlanning {
             PipelineRequest request,
             Instant now,
             PublishedView published,
+            Predicate<String> paths,
             SchedulerHost scheduler,
             Laps laps,
             Function<Planning, T> work) {
@@ -81,6 +83,7 @@ final class ClusterPlanning {
                             request.input(),
                             warehouse)
                     : Catalog.shared(shared, request.input(), warehouse);
+            catalog.keepTo(paths);
             return Planning.with(request, now, catalog, inputOf(request, scheduler), published, cluster, laps, work);
         } finally {
             turns.release();

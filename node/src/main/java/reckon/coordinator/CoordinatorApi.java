@@ -63,6 +63,7 @@ record CoordinatorApi(
                 Route.get("/v1/runs/*", request -> run(leadership.get(), request)),
                 Route.get("/metrics", _ -> Optional.of(metrics())),
                 Route.get("/v1/runs/*/detail", request -> detail(leadership.get(), request.argument())),
+                Route.get("/v1/runs/*/admission", request -> admission(leadership.get(), request.argument())),
                 Route.get("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
@@ -91,7 +92,7 @@ record CoordinatorApi(
 
     private ClusterStatus status(Leadership leader) {
         record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
-        List<Submission> underWay = leader.admission().underWay();
+        List<Ticket> underWay = leader.admission().underWay();
         Read read = services.majority().readFresh(view -> new Read(view.runs(), view.refusals(), view.series()));
         return new ClusterStatus(
                 services.majority().ledger().members().stream()
@@ -123,23 +124,23 @@ record CoordinatorApi(
     }
 
     /** One for each key. A submission that is being planned takes the place of its key's failed run. */
-    private static List<RunStatus> listed(Leadership leader, List<Run> runs, List<Submission> underWay) {
-        Map<String, Submission> planning = new LinkedHashMap<>();
-        underWay.forEach(submission -> planning.putIfAbsent(submission.key(), submission));
+    private static List<RunStatus> listed(Leadership leader, List<Run> runs, List<Ticket> underWay) {
+        Map<String, Ticket> planning = new LinkedHashMap<>();
+        underWay.forEach(ticket -> planning.putIfAbsent(ticket.submission.key(), ticket));
         List<RunStatus> listed = new ArrayList<>();
         for (int i = 0; i < runs.size(); i++) {
             Run run = runs.get(i);
-            Submission again = planning.get(run.key());
+            Ticket again = planning.get(run.key());
             if (run.state() != Run.State.FAILED
                     || again == null
-                    || again.time().toEpochMilli() <= run.admittedAtMillis()) {
+                    || again.submission.time().toEpochMilli() <= run.admittedAtMillis()) {
                 planning.remove(run.key());
                 if (i >= runs.size() - LISTED_RUNS || run.state().isUndecided()) {
                     listed.add(leader.views().status(run));
                 }
             }
         }
-        planning.values().forEach(submission -> listed.add(RunViews.beingPlanned(submission)));
+        planning.values().forEach(ticket -> listed.add(RunViews.beingPlanned(ticket)));
         return listed;
     }
 
@@ -186,6 +187,13 @@ record CoordinatorApi(
 
     private static RunStatus submit(Leadership leader, Request request) {
         return leader.views().status(leader.admission().admit(request.bodyAs(PipelineRequest.class)));
+    }
+
+    private static Optional<RunStatus> admission(Leadership leader, String key) {
+        return leader.admission().underWay().stream()
+                .filter(ticket -> ticket.submission.key().equals(key))
+                .findFirst()
+                .map(RunViews::beingPlanned);
     }
 
     private Optional<RunStatus> run(Leadership leader, Request request) {

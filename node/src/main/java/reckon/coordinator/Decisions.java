@@ -4,17 +4,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.SeriesTally;
 import reckon.plan.Json;
@@ -151,15 +154,35 @@ final class Decisions implements AutoCloseable {
                 drawn,
                 files,
                 summary,
-                keepInput(active, reports));
+                patiently(() -> nightOf(active, reports, drawn.keySet(), files, work)));
+    }
+
+    private @Nullable Night nightOf(
+            ActiveRun active,
+            List<TaskReport> reports,
+            Set<String> series,
+            List<TaskReport.OutputFile> files,
+            RunFigures work) {
+        Night night = active.run().profile().night();
+        if (night == null) {
+            return null;
+        }
+        String twin = new FormerTables(active, night, files, work.inputRows())
+                .among(majority.read(LedgerView::published), series);
+        return versions.apply(active.plan().request())
+                .keep(
+                        active,
+                        twin.isEmpty() ? night : night.billedAs(twin),
+                        reports,
+                        sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));
     }
 
     /** All the work is done, so it is worth waiting for a store or a machine that is away. */
-    private @Nullable Night keepInput(ActiveRun active, List<TaskReport> reports) {
+    private @Nullable Night patiently(Supplier<@Nullable Night> work) {
         long giveUp = System.nanoTime() + LONGEST_OUTAGE.toNanos();
         while (true) {
             try {
-                return versions.apply(active.plan().request()).keep(active, reports);
+                return work.get();
             } catch (ReckonException e) {
                 if (e.kind() != ReckonException.Kind.TRANSIENT || closed || System.nanoTime() - giveUp > 0) {
                     throw e;

@@ -4,8 +4,8 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
-import org.jspecify.annotations.Nullable;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.ledger.Run;
@@ -20,13 +20,15 @@ import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 record InputVersions(Records records, InputFiles input) {
-    /** Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned. */
-    @Nullable
-    Night keep(ActiveRun active, List<TaskReport> reports) {
-        Night night = active.run().profile().night();
+    /**
+     * Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned.
+     *
+     * @param isRefused whether the ledger will refuse that night, whose record would then be left behind
+     */
+    Night keep(ActiveRun active, Night night, List<TaskReport> reports, Predicate<Night> isRefused) {
         List<Source> sources = active.plan().stages().sources();
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
-        if (night == null || pinned.isEmpty()) {
+        if (pinned.isEmpty()) {
             return night;
         }
         List<Scanned> scans =
@@ -49,8 +51,11 @@ record InputVersions(Records records, InputFiles input) {
                 .requireFinished(sources, active.run().admittedAtMillis());
         byte[] bytes = record.encode();
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
-        records.create(name, bytes);
-        return night.read(scans, name);
+        Night sampled = night.read(scans, name);
+        if (!isRefused.test(sampled)) {
+            records.create(name, bytes);
+        }
+        return sampled;
     }
 
     /**

@@ -39,12 +39,10 @@ final class Replanning implements Chores.Chore {
     public void perform(Run run) {
         try {
             majority.read(view -> view.execution(run.id())).ifPresent(execution -> {
+                AdmittedPlan first = AdmittedPlan.decode(execution.plan());
                 Submission submission = new Submission(
-                        run.key(),
-                        AdmittedPlan.decode(execution.plan()).request(),
-                        Instant.ofEpochMilli(run.admittedAtMillis()),
-                        run.deadlineMillis());
-                majority.require(new Command.Replan(run.id(), term, admission.plan(submission, new Laps())));
+                        run.key(), first.request(), Instant.ofEpochMilli(run.admittedAtMillis()), run.deadlineMillis());
+                majority.require(new Command.Replan(run.id(), term, admission.planAgain(submission, first.stages())));
             });
         } catch (NotLeaderException e) {
             throw e;

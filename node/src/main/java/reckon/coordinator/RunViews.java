@@ -116,8 +116,8 @@ record RunViews(
         return outsideLedger(submission, "failed", null, LedgerState.CANCELLED);
     }
 
-    static RunStatus beingPlanned(Submission submission) {
-        return outsideLedger(submission, "queued", "its plan, which needs workers and its input", null);
+    static RunStatus beingPlanned(Ticket ticket) {
+        return outsideLedger(ticket.submission, "queued", ticket.waitingFor(), null);
     }
 
     /** It has no id. */

@@ -51,7 +51,8 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
                 request.again(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers).encode(),
+                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers, billing.numberedColumns())
+                        .encode(),
                 profile,
                 published.seenBy(profile));
     }

@@ -14,9 +14,18 @@ final class Ticket {
     final Submission submission;
     final Laps laps = new Laps();
     private volatile boolean cancelled;
+    private volatile String waitingFor = "its plan, which needs workers and its input";
 
     Ticket(Submission submission) {
         this.submission = submission;
+    }
+
+    void waitFor(String what) {
+        waitingFor = what;
+    }
+
+    String waitingFor() {
+        return waitingFor;
     }
 
     /** Waits for a record that is under way, which the ledger then has to cancel. */

@@ -26,20 +26,24 @@ public record TaskReport(
     /**
      * A synced file outside the warehouse, private to its attempt until publication names it.
      *
-     * @param tailChecksum of its last bytes; null in stored format 1
+     * @param tailChecksum of its last bytes; null in stored format 1, as are the next two
+     * @param checksum the CRC-32C of all of it
+     * @param writtenMillis the time that its folder had for it
      */
     public record OutputFile(
             String table,
             String location,
             long rows,
             long bytes,
-            @Nullable Long tailChecksum) {
+            @Nullable Long tailChecksum,
+            @Nullable Integer checksum,
+            @Nullable Long writtenMillis) {
         public OutputFile(String table, String location, long rows, long bytes) {
-            this(table, location, rows, bytes, null);
+            this(table, location, rows, bytes, null, null, null);
         }
 
         public OutputFile at(String newLocation) {
-            return new OutputFile(table, newLocation, rows, bytes, tailChecksum);
+            return new OutputFile(table, newLocation, rows, bytes, tailChecksum, checksum, writtenMillis);
         }
     }
 

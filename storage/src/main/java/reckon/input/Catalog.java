@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
@@ -33,6 +34,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
+    private Predicate<String> wanted = _ -> true;
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
         this.machines = machines;
@@ -67,6 +69,11 @@ public final class Catalog implements AutoCloseable {
     /** Says which files each source under {@code published/} has. The warehouse is never listed. */
     public synchronized void show(Function<SourceSpec, List<PublishedFile>> files) {
         published = files;
+    }
+
+    /** Leaves out the files of the input whose paths fail the test, as those that came after a run's first plan. */
+    public synchronized void keepTo(Predicate<String> paths) {
+        wanted = paths;
     }
 
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
@@ -163,6 +170,7 @@ public final class Catalog implements AutoCloseable {
         List<AgreedFile> files = new ArrayList<>();
         for (Glob glob : globs) {
             List<AgreedFile> matching = found.stream()
+                    .filter(file -> wanted.test(file.file().path()))
                     .filter(file ->
                             globs.size() == 1 || glob.matches(file.file().path()))
                     .toList();

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
@@ -87,10 +88,18 @@ public final class Delivery {
         return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
     }
 
-    /** Waits until the files that may still grow have been quiet, and refuses one that grows meanwhile. */
-    public void awaitWriters(List<Source> sources) {
+    /**
+     * Waits until the files that may still grow have been quiet, and refuses one that grows meanwhile.
+     *
+     * @param onWait is told what it waits for
+     */
+    public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
         Map<PinnedFile, Long> recent = mayStillGrow(sources, System.currentTimeMillis());
         recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
+        recent.keySet().stream()
+                .findFirst()
+                .ifPresent(file -> onWait.accept(
+                        file.path() + ", which may still be written (no wait if --expect lists its size)"));
         try {
             Thread.sleep(recent.entrySet().stream()
                     .mapToLong(file -> quietLeft(file.getKey(), file.getValue()))

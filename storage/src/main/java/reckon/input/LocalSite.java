@@ -22,6 +22,8 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     private final SequencedMap<List<Path>, Database> databases = new LinkedHashMap<>();
 
+    private final PublishedChecks checks = new PublishedChecks();
+
     public LocalSite() {
         this(InputRoots.anywhere());
     }
@@ -51,8 +53,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
         List<Glob> globs = Glob.allOf(request.spec());
         List<Store.Entry> entries;
         try {
-            entries =
-                    request.spec().published() ? PublishedFile.entries(store, request.published()) : store.list(globs);
+            entries = request.spec().published() ? checks.entries(store, request.published()) : store.list(globs);
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), 1, e);
         }

@@ -104,7 +104,7 @@ final class OpenSplit implements FileRows {
     }
 
     /** Goes over the split again. Of its folder keys, those that the scan reads count. */
-    void sampleWholeRows(SmallestHashes into) {
+    void sampleWholeRows(WholeRows into) {
         List<Vector> keys = IntStream.range(0, columns.size())
                 .boxed()
                 .filter(column -> constantSql[column] != null
@@ -113,7 +113,7 @@ final class OpenSplit implements FileRows {
                 .map(column -> constant(column, 1))
                 .toList();
         if (pin.file().rows() > 0) {
-            WholeRows.sample(pin, keys, everyRow, into);
+            into.sample(pin, keys, everyRow);
         }
     }
 

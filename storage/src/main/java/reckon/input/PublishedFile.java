@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
-import reckon.warehouse.Tail;
 
 /**
  * A file of an earlier run, as that run's manifest describes it.
@@ -29,26 +28,7 @@ public record PublishedFile(String key, String path, OutputFile written) {
         var _ = Parallel.map(files, store.parallelism(), file -> file.entryIn(store));
     }
 
-    static List<Store.Entry> entries(Store store, List<PublishedFile> files) {
-        return Parallel.map(files, store.parallelism(), file -> file.withSameTail(store, file.entryIn(store)));
-    }
-
-    private Store.Entry withSameTail(Store store, Store.Entry entry) {
-        Long published = written.tailChecksum();
-        if (published != null && published != Tail.checksumOf(Failures.reading(path, () -> tailOf(store, entry)))) {
-            throw damaged("has changed since it was published");
-        }
-        return entry;
-    }
-
-    private static byte[] tailOf(Store store, Store.Entry entry) {
-        int length = Tail.lengthOf(entry.bytes());
-        try (OpenFile file = store.open(entry)) {
-            return file.read(entry.bytes() - length, length);
-        }
-    }
-
-    private Store.Entry entryIn(Store store) {
+    Store.Entry entryIn(Store store) {
         Store.Entry entry =
                 Failures.reading(written.location(), () -> store.find(this)).orElseThrow(() -> damaged("is missing"));
         if (entry.bytes() != written.bytes()) {
@@ -73,7 +53,7 @@ public record PublishedFile(String key, String path, OutputFile written) {
         return found;
     }
 
-    private ReckonException damaged(String how) {
+    ReckonException damaged(String how) {
         return new ReckonException(
                 DATA, "The file %s of run '%s' %s. %s".formatted(written.location(), key, how, waysOn(key)));
     }

@@ -30,9 +30,13 @@ public final class RowSampler {
     /** A worker decodes only its own files of a plan, so it cannot add them up. */
     private static final String ROWS = "sample.rows";
 
+    private static final String KEY = "sample.key.";
+
     private static final int SINGLE_COLUMNS = 4;
     /** A task reports so many times its share of a sketch, so that thousands of them send the leader little. */
     private static final int SPARE = 3;
+
+    private static final int LEAST_HASHES = 16;
 
     private static final long STRETCH_ROWS = 1 << 15;
     private static final int NAME_DIGITS = 12;
@@ -51,7 +55,7 @@ public final class RowSampler {
     private final List<Integer> sampled;
     private final SmallestHashes scanned;
     private final SortedMap<Integer, SmallestHashes> single = new TreeMap<>();
-    private final @Nullable SmallestHashes whole;
+    private final @Nullable WholeRows whole;
 
     private RowSampler(Source source, List<Split> splits, List<Column> columns, Depth depth) {
         this.columns = columns;
@@ -62,8 +66,13 @@ public final class RowSampler {
                 .sorted(Comparator.comparing(this::nameOf))
                 .toList();
         double share = shareOf(source, splits);
-        scanned = sketchOf(RowSample.SCANNED_HASHES, share);
-        whole = depth == Depth.WHOLE ? sketchOf(RowSample.WHOLE_HASHES, share) : null;
+        scanned = sketchOf(RowSample.ROW_HASHES, share);
+        whole = depth == Depth.WHOLE
+                ? new WholeRows(
+                        sketchOf(RowSample.ROW_HASHES, share),
+                        sketchOf(RowSample.ROW_HASHES, share),
+                        name -> source.dialect().containsKey(KEY + Layout.keyOf(name)))
+                : null;
         // The columns that take the most room tell the most about a row.
         sampled.stream()
                 .sorted(Comparator.comparingLong(
@@ -72,10 +81,15 @@ public final class RowSampler {
                 .forEach(index -> single.put(index, sketchOf(RowSample.COLUMN_HASHES, share)));
     }
 
-    /** The source, with the wish that its scans sample it. */
-    public static Source ask(Source source, Depth depth) {
+    /**
+     * The source, with the wish that its scans sample it.
+     *
+     * @param keys fields whose values are sampled beside whole rows
+     */
+    public static Source ask(Source source, Depth depth, List<String> keys) {
         SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
         dialect.put(DEPTH, depth.name());
+        keys.forEach(key -> dialect.put(KEY + Layout.keyOf(key), ""));
         dialect.put(ROWS, Long.toString(source.rows()));
         return new Source(source.spec(), source.fields(), source.files(), dialect);
     }
@@ -119,7 +133,7 @@ public final class RowSampler {
     }
 
     /** Where whole rows go, if they are asked for. */
-    Optional<SmallestHashes> whole() {
+    Optional<WholeRows> whole() {
         return Optional.ofNullable(whole);
     }
 
@@ -128,9 +142,10 @@ public final class RowSampler {
         single.forEach((index, hashes) -> values.put(nameOf(index), hashes.sketch()));
         String all = shortHash(sampled.stream().map(this::nameOf).collect(joining(",")));
         return new RowSample(
-                whole == null ? null : whole.sketch(),
+                whole == null ? null : whole.rows().sketch(),
                 new TreeMap<>(sampled.isEmpty() ? Map.of() : Map.of(all, scanned.sketch())),
-                values);
+                values,
+                whole == null ? null : whole.keysIfAny());
     }
 
     /** Integers hash alike whatever their width. */
@@ -147,7 +162,7 @@ public final class RowSampler {
     }
 
     private static SmallestHashes sketchOf(int size, double share) {
-        return new SmallestHashes((int) Math.min(size, size * (1.0 / 8 + SPARE * share)));
+        return new SmallestHashes((int) Math.min(size, LEAST_HASHES + size * SPARE * share));
     }
 
     private static double shareOf(Source source, List<Split> splits) {

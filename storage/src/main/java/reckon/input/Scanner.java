@@ -26,7 +26,7 @@ public final class Scanner implements BatchStream {
     private static final int BATCH_ROWS = 1 << 14;
 
     /** Up to this size, a source's Parquet files are hashed whole, with the columns that nothing reads. */
-    private static final long SMALL_SOURCE_BYTES = 32 << 20;
+    private static final long SMALL_SOURCE_BYTES = 256 << 20;
 
     private final Store store;
     private final Source source;

@@ -4,28 +4,40 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.Hashes;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.parquet.MalformedParquetException;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
+import reckon.plan.night.Sketch;
 
-/** Hashes a split's rows with every column that its file stores, so that no edit of the SQL changes the hashes. */
-final class WholeRows {
+/**
+ * Hashes splits' rows with every column that their files store, so that no edit of the SQL changes the hashes.
+ *
+ * @param lookedUp gets the hashes of the columns that are keys
+ */
+record WholeRows(SmallestHashes rows, SmallestHashes lookedUp, Predicate<String> isKey) {
     private static final int WINDOW_ROWS = 4_096;
     private static final int DATE_CHARACTERS = "2027-01-04".length();
 
-    private WholeRows() {}
+    @Nullable
+    Sketch keysIfAny() {
+        Sketch sketch = lookedUp.sketch();
+        return sketch.hashes().isEmpty() ? null : sketch;
+    }
 
     /**
      * @param keys the values that the split's folders add to each row, one row each
      * @param open reads these columns of the split
      */
-    static void sample(Pin pin, List<Vector> keys, Function<List<StoredColumn>, FileRows> open, SmallestHashes into) {
+    void sample(Pin pin, List<Vector> keys, Function<List<StoredColumn>, FileRows> open) {
         boolean text = pin.format() == Format.CSV;
         List<Layout.Field> fields = pin.layout().fields();
         List<StoredColumn> columns = IntStream.range(0, fields.size())
@@ -34,16 +46,23 @@ final class WholeRows {
                         fields.get(position).name(),
                         text ? Type.VARCHAR : fields.get(position).type()))
                 .toList();
-        try (FileRows rows = open.apply(columns)) {
-            for (int count = rows.advance(WINDOW_ROWS); count > 0; count = rows.advance(WINDOW_ROWS)) {
+        List<Integer> keyColumns = columns.stream()
+                .filter(column -> isKey.test(column.name()))
+                .map(StoredColumn::position)
+                .toList();
+        try (FileRows stored = open.apply(columns)) {
+            for (int count = stored.advance(WINDOW_ROWS); count > 0; count = stored.advance(WINDOW_ROWS)) {
                 int[] all = IntStream.range(0, count).toArray();
                 List<Vector> vectors = new ArrayList<>();
                 for (int column = 0; column < columns.size(); column++) {
-                    Vector values = rows.read(column, all, count);
+                    Vector values = stored.read(column, all, count);
                     vectors.add(text ? plainly(values, count) : values);
                 }
                 keys.forEach(key -> vectors.add(Vectors.repeat(key, 0, all.length)));
-                into.add(hashesOf(vectors, count));
+                rows.add(hashesOf(vectors, count));
+                if (!keyColumns.isEmpty()) {
+                    lookedUp.add(Hashes.ofRows(new Batch(count, Lists.map(keyColumns, vectors::get))));
+                }
             }
         } catch (MalformedParquetException damaged) {
             // Only a column that the pipeline reads may fail the run. The rest of this split goes unsampled.

@@ -1,10 +1,11 @@
 package reckon.warehouse;
 
+import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import reckon.plan.TaskReport.OutputFile;
 
 /**
@@ -28,9 +29,18 @@ public final class Tail {
 
     static OutputFile describe(Path file, String table, String location, long rows) throws IOException {
         long bytes = Files.size(file);
-        try (InputStream in = Files.newInputStream(file)) {
+        try (CheckedInputStream in =
+                new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file), BYTES), new CRC32C())) {
             in.skipNBytes(bytes - lengthOf(bytes));
-            return new OutputFile(table, location, rows, bytes, checksumOf(in.readAllBytes()));
+            long tail = checksumOf(in.readAllBytes());
+            return new OutputFile(
+                    table,
+                    location,
+                    rows,
+                    bytes,
+                    tail,
+                    (int) in.getChecksum().getValue(),
+                    Files.getLastModifiedTime(file).toMillis());
         }
     }
 }

@@ -76,7 +76,7 @@ class RowSamplerTest {
     private RowSample sample(Source source, String... columns) {
         Scanner scanner = Scanner.open(
                 input.root.toString(),
-                RowSampler.ask(source, RowSampler.Depth.WHOLE),
+                RowSampler.ask(source, RowSampler.Depth.WHOLE, List.of()),
                 Input.pieces(source),
                 Input.columns(source, columns),
                 List.of(),

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,14 @@ class DeliveryTest {
                 .containsPattern("orders/a.csv (is still being written|has changed)");
         assertThat(RunningCluster.table(office.publish("first", COUNT), "total"))
                 .containsExactly("" + rows);
+    }
+
+    @Test
+    void theCommandSaysWhichFileItWaitsFor() throws IOException {
+        Path file = office.write("orders/a.csv", events(0, 10));
+        // The wait is bounded whatever the writer's clock says.
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(3600)));
+        assertThat(office.run("first", COUNT).expect(0).err()).contains("orders/a.csv, which may still be written");
     }
 
     private static List<Map<String, String>> expected(String... paths) {

@@ -97,6 +97,20 @@ class RepeatedKeyTest {
         assertThat(office.refusal("third", sql)).contains("already billed", office.key("second"));
     }
 
+    @Test
+    void aChangeInTheMiddleOfAPublishedFileIsNoticed() throws IOException {
+        JsonNode first = office.publish("first", "CREATE TABLE t AS SELECT hash(range) AS id FROM range(100000);");
+        String reader = "CREATE TABLE total AS SELECT max(id) FROM 'published/$own-first/t/*.parquet';";
+        office.publish("before", reader);
+        Path file = Path.of(first.path("output").asString(), "t", "part-00000.parquet");
+        FileTime written = Files.getLastModifiedTime(file);
+        byte[] bytes = Files.readAllBytes(file);
+        assertThat(bytes.length).isGreaterThan(200_000);
+        bytes[bytes.length / 2]++;
+        Files.setLastModifiedTime(Files.write(file, bytes), written);
+        assertThat(office.refusal("after", reader)).contains("has changed since it was published");
+    }
+
     private Path write(String format) {
         return office.write("a." + format, ROWS, "COMPRESSION uncompressed");
     }

@@ -151,6 +151,13 @@ class SameNightTest {
     }
 
     @Test
+    void soIsOneThatWasRunWithOneRowInTwoHundred() {
+        office.publish("first", BILLING);
+        office.write("events/rest.parquet", events(2000, 400_000));
+        office.assertBilled(BILLING);
+    }
+
+    @Test
     void theNextNightRunsWithTheSameCustomersAndAFifthOfLastNightsEvents() {
         office.publish("first", BILLING);
         office.deliver(1600);
@@ -186,6 +193,9 @@ class SameNightTest {
         office.assertBilled("""
                 CREATE TABLE other AS SELECT next_number('$own-E0', row_number() OVER ()), last
                 FROM (SELECT max(id) AS last FROM read_parquet('large/*.parquet'));""");
+        office.write("anew/a.parquet", wide.formatted(events(0, 4_100_000)), "ROW_GROUP_SIZE 500_000");
+        office.assertBilled(numbered("SELECT max(id) AS id FROM read_parquet('anew/*.parquet')")
+                .replace("$own", "$own-E0"));
         office.write("large/a.parquet", wide.formatted(events(100_000, 4_200_000)));
         office.assertBilled(sql);
         office.assertBilled(sql.replace("max(seen)", "sum(weight)"));
@@ -218,6 +228,27 @@ class SameNightTest {
     }
 
     @Test
+    void newRatesForAllCustomersMakeNoOtherNightThoughTheyAreTheLargestSource() {
+        office.writeCustomers(5000, "1.5");
+        office.publish("first", BILLING);
+        office.writeCustomers(5000, "2.5");
+        office.assertBilled(BILLING);
+        office.deliver(2000);
+        office.writeCustomers(5000, "2.5");
+        office.publish("second", BILLING);
+    }
+
+    @Test
+    void aNextNightWithOneRowForEachCustomerIsNoCorrectedReferenceTable() {
+        String sql =
+                numbered("SELECT id, kwh FROM 'readings.parquet' r LEFT JOIN 'customers.parquet' c ON id = customer");
+        for (int night = 1; night <= 2; night++) {
+            office.write("readings.parquet", "SELECT range AS id, range * 3 + " + night + " AS kwh FROM range(500)");
+            office.publish("night" + night, sql);
+        }
+    }
+
+    @Test
     void ofTwoKeysThatRaceWithOneNightOnlyOneIsPublished() {
         List<CompletableFuture<JsonNode>> runs = Stream.of(BILLING, BILLING.replace("rate)", "rate * 2)"))
                 .map(sql -> CompletableFuture.supplyAsync(
@@ -243,6 +274,41 @@ class SameNightTest {
         office.write("events/late.parquet", events(2000, 2003));
         assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
                 .containsExactly("2000,2001", "2001,2002", "2002,2003");
+    }
+
+    @Test
+    void oneWhoseTableIsRenamedIsRefusedUntilItAlsoLeavesOutTheFormerName() {
+        String unbilled = "SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)";
+        office.publish("first", numbered(unbilled));
+        office.write("events/late.parquet", events(2000, 2001));
+        String renamed = numbered(unbilled).replace("billed", "charged");
+        assertThat(office.refusal("second", renamed)).contains(office.key("first"), "former name");
+        String both =
+                renamed.replace("USING (id)", "USING (id) ANTI JOIN 'published/$own-*/billed/*.parquet' USING (id)");
+        assertThat(RunningCluster.table(office.publish("second", both), "charged"))
+                .containsExactly("2000,2001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWhosePathIsNarrowedIsRefusedUntilItIsToldToBillAgain(boolean numbers) {
+        String unbilled = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)");
+        String sql = numbers ? unbilled : unbilled.replace("next_number('$own', ", "(");
+        String narrowed = sql.replace("$own-*", "$own-s*");
+        office.publish("first", sql);
+        office.assertBilled(narrowed);
+        office.publish("second", narrowed, "again", true);
+        office.write("events/late.parquet", events(2000, 2001));
+        assertThat(RunningCluster.table(office.publish("sequel", narrowed), "billed"))
+                .hasSize(1);
+    }
+
+    @Test
+    void pipelinesWithoutNumbersThatKeepToTheirOwnKeysDoNotMeet() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)")
+                .replace("next_number('$own', ", "(");
+        office.publish("live-1", sql.replace("$own-*", "$own-live-*"));
+        office.publish("trial-1", sql.replace("$own-*", "$own-trial-*"));
     }
 
     @Test

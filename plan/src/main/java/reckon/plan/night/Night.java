@@ -1,9 +1,10 @@
 package reckon.plan.night;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param request a hash of what a repeated key must repeat: SQL, variables, and the input's paths and sizes
  * @param identity a hash that is equal only for runs that are sure to bill the same, so that none has to be run to tell
  * @param formerDigest the digest under which a run of stored format 1 billed this night, or empty
- * @param mayOverlap whether it may bill an earlier run's rows: it leaves out what that billed, or is told to bill again
+ * @param mayOverlap whether it is told to bill again
+ * @param leavesOut the paths under {@code published/} whose rows it does not bill again
  * @param variables a hash of the value of each one that the pipeline reads
  * @param selection a hash of all that could make its filters choose other rows: SQL, variables, and the clock's date
  * @param covers if its largest source is other pipelines' published tables, a hash of their files; else empty
@@ -26,17 +28,24 @@ public record Night(
         String identity,
         String formerDigest,
         boolean mayOverlap,
+        List<String> leavesOut,
         SortedMap<String, String> variables,
         String selection,
         String covers,
         List<Billed> sources,
         String input) {
+    public Night {
+        leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
+    }
+
     /**
      * @param source its index in the run's plan
      * @param name for messages
      * @param fields a hash of the names of its columns
      * @param types a hash of their types in the files, where CSV has only text
      * @param reading a hash of what turns its bytes into values, such as a format of dates
+     * @param rows exact for Parquet; an estimate for CSV
+     * @param lookedUpBy the index of a smaller source that picks a few of its rows by their keys
      * @param files of its rows, each known only by its file's fingerprint and its place there; for a large source
      */
     public record Billed(
@@ -45,6 +54,8 @@ public record Night(
             String fields,
             String types,
             String reading,
+            @Nullable Long rows,
+            @Nullable Integer lookedUpBy,
             @Nullable Sketch files,
             RowSample sample) {
         private boolean mostlyShares(Billed other) {
@@ -56,11 +67,12 @@ public record Night(
             return isKindOf(other) && sample.sharesWhatIsRead(other.sample).orElseGet(() -> sharesFiles(other));
         }
 
-        /** For pipelines that read no column in common. */
+        /** For pipelines that read no column in common. Of files that were written anew, only the count of rows is left. */
         private boolean sharesFiles(Billed other) {
             return files != null
                     && other.files != null
-                    && files.overlap(other.files).isMost();
+                    && (files.overlap(other.files).isMost()
+                            || (Objects.equals(rows, other.rows) && sample.isUnrelatedTo(other.sample)));
         }
 
         private boolean selectsOtherRows(Billed other) {
@@ -74,31 +86,48 @@ public record Night(
 
     /** With the samples that the tasks of its run took, and the name of the record of what they read. */
     public Night read(List<Scanned> scans, String record) {
-        List<Billed> sampled = new ArrayList<>();
-        for (Billed billed : sources) {
-            RowSample sample = scans.stream()
+        return with(record, formerDigest, billed -> {
+            RowSample sample = RowSample.union(scans.stream()
                     .filter(scan -> scan.source() == billed.source())
                     .map(Scanned::sample)
-                    .reduce(RowSample.NONE, RowSample::union);
-            sampled.add(new Billed(
-                    billed.source(),
-                    billed.name(),
-                    billed.fields(),
-                    billed.types(),
-                    billed.reading(),
-                    billed.files(),
-                    sampled.isEmpty() ? sample : sample.brief()));
-        }
+                    .toList());
+            return billed.source() == sources.getFirst().source() ? sample : sample.brief();
+        });
+    }
+
+    /** With as much of the samples as later runs need. */
+    public Night kept() {
+        return with(input, formerDigest, billed -> billed.sample().kept());
+    }
+
+    public Night billedAs(String digest) {
+        return with(input, digest, Billed::sample);
+    }
+
+    private Night with(String record, String digest, Function<Billed, RowSample> samples) {
+        List<Billed> sampled = sources.stream()
+                .map(billed -> new Billed(
+                        billed.source(),
+                        billed.name(),
+                        billed.fields(),
+                        billed.types(),
+                        billed.reading(),
+                        billed.rows(),
+                        billed.lookedUpBy(),
+                        billed.files(),
+                        samples.apply(billed)))
+                .toList();
         return new Night(
                 timeZone,
                 request,
                 identity,
-                formerDigest,
+                digest,
                 mayOverlap,
+                leavesOut,
                 variables,
                 selection,
                 covers,
-                List.copyOf(sampled),
+                sampled,
                 record);
     }
 
@@ -116,11 +145,23 @@ public record Night(
         if (!selection.equals(earlier.selection) && sources.getFirst().selectsOtherRows(earlier.sources.getFirst())) {
             return false;
         }
+        if (correctsReferenceTableOf(earlier)) {
+            return true;
+        }
         // On a quiet night the customers may be the largest source. The other night's events then tell the two apart.
         boolean ownIsThere = earlier.hasRowsOf(sources.getFirst());
         boolean earlierIsHere = hasRowsOf(earlier.sources.getFirst());
         return (ownIsThere && (earlierIsHere || !hasKindOf(earlier.sources.getFirst())))
                 || (earlierIsHere && !earlier.hasKindOf(sources.getFirst()));
+    }
+
+    /** New rates for the same customers, beside the same events. The next night's events have other keys, or each many times. */
+    private boolean correctsReferenceTableOf(Night earlier) {
+        Billed largest = sources.getFirst();
+        return largest.sample().listsTheKeysOf(earlier.sources.getFirst().sample())
+                && sources.stream()
+                        .filter(billed -> Objects.equals(largest.lookedUpBy(), billed.source()))
+                        .anyMatch(earlier::hasRowsOf);
     }
 
     private boolean hasRowsOf(Billed other) {

@@ -1,11 +1,19 @@
 package reckon.plan.night;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,22 +22,59 @@ import org.jspecify.annotations.Nullable;
  * @param whole of the rows with every column that their files store; only for some sources
  * @param scanned of the rows as a scan gave them, by a hash of the names and types of its columns
  * @param columns of the values of a few of those columns, by name and type
+ * @param keys of the values by which a smaller source looks up its rows; only beside whole rows
  */
-public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanned, SortedMap<String, Sketch> columns) {
-    public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>());
+public record RowSample(
+        @Nullable Sketch whole,
+        SortedMap<String, Sketch> scanned,
+        SortedMap<String, Sketch> columns,
+        @Nullable Sketch keys) {
+    public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>(), null);
 
-    public static final int WHOLE_HASHES = 128;
-    public static final int SCANNED_HASHES = 128;
+    /** A run is judged with so many, to find the rows of an earlier one that had a few thousandths of them. */
+    public static final int ROW_HASHES = 2_048;
+    /** The ledger keeps so many of those for good. */
+    public static final int KEPT_HASHES = 128;
+
     public static final int COLUMN_HASHES = 64;
 
     /** A column with fewer values, such as a status, is the same every night. */
     private static final int LEAST_VALUES = 16;
+    /** Between the keys for each row of a reference table, 1, and the most that events have beside one, 0.5. */
+    private static final double LEAST_KEYS_PER_ROW = 0.75;
 
-    public RowSample union(RowSample other) {
+    static RowSample union(List<RowSample> samples) {
         return new RowSample(
-                whole == null ? other.whole : other.whole == null ? whole : whole.union(other.whole, WHOLE_HASHES),
-                union(scanned, other.scanned, SCANNED_HASHES),
-                union(columns, other.columns, COLUMN_HASHES));
+                unionOf(samples, RowSample::whole),
+                unionByName(samples, RowSample::scanned, ROW_HASHES),
+                unionByName(samples, RowSample::columns, COLUMN_HASHES),
+                unionOf(samples, RowSample::keys));
+    }
+
+    RowSample kept() {
+        SortedMap<String, Sketch> cut = new TreeMap<>(scanned);
+        cut.replaceAll((_, sketch) -> sketch.cutTo(KEPT_HASHES));
+        return new RowSample(
+                whole == null ? null : whole.cutTo(KEPT_HASHES),
+                cut,
+                columns,
+                keys == null ? null : keys.cutTo(KEPT_HASHES));
+    }
+
+    /** Whether it has one row for each key, and mostly the other's keys, whatever their rows say. */
+    boolean listsTheKeysOf(RowSample other) {
+        return whole != null
+                && keys != null
+                && other.keys != null
+                && keys.estimate() >= LEAST_KEYS_PER_ROW * whole.estimate()
+                && keys.overlap(other.keys).isMost();
+    }
+
+    /** Whether the samples have nothing by which the two could be told apart. */
+    boolean isUnrelatedTo(RowSample other) {
+        return (whole == null || other.whole == null)
+                && Collections.disjoint(scanned.keySet(), other.scanned.keySet())
+                && overlaps(columns, other.columns, LEAST_VALUES).isEmpty();
     }
 
     /** Whether most whole rows are shared. Empty unless both have them. */
@@ -65,7 +110,7 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
 
     /** For a source that is not the largest: only the best of what it has, to keep the ledger small. */
     RowSample brief() {
-        return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns);
+        return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns, null);
     }
 
     private static List<Overlap> overlaps(Map<String, Sketch> own, Map<String, Sketch> others, int leastValues) {
@@ -79,10 +124,18 @@ public record RowSample(@Nullable Sketch whole, SortedMap<String, Sketch> scanne
         return overlaps;
     }
 
-    private static SortedMap<String, Sketch> union(
-            SortedMap<String, Sketch> first, SortedMap<String, Sketch> second, int size) {
-        SortedMap<String, Sketch> both = new TreeMap<>(first);
-        second.forEach((name, sketch) -> both.merge(name, sketch, (one, other) -> one.union(other, size)));
-        return both;
+    private static @Nullable Sketch unionOf(List<RowSample> samples, Function<RowSample, @Nullable Sketch> part) {
+        List<Sketch> parts = samples.stream().map(part).filter(Objects::nonNull).toList();
+        return parts.isEmpty() ? null : Sketch.union(parts, ROW_HASHES);
+    }
+
+    private static SortedMap<String, Sketch> unionByName(
+            List<RowSample> samples, Function<RowSample, Map<String, Sketch>> part, int size) {
+        return samples.stream()
+                .flatMap(sample -> part.apply(sample).entrySet().stream())
+                .collect(groupingBy(
+                        Map.Entry::getKey,
+                        TreeMap::new,
+                        mapping(Map.Entry::getValue, collectingAndThen(toList(), parts -> Sketch.union(parts, size)))));
     }
 }

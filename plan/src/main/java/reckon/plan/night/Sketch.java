@@ -2,7 +2,6 @@ package reckon.plan.night;
 
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The smallest hashes of a set. Two sets that share a member either both sample it or both do not, however they are
@@ -12,16 +11,19 @@ import java.util.stream.Stream;
  * @param hashes ascending, distinct and not negative
  */
 public record Sketch(long limit, List<Long> hashes) {
-    /** The sketch of both sets together, with at most so many hashes. */
-    public Sketch union(Sketch other, int size) {
-        long common = Math.min(limit, other.limit);
-        List<Long> both = Stream.concat(upTo(common).stream(), other.upTo(common).stream())
-                .distinct()
+    /** The sketch of all the sets together, with at most so many hashes. */
+    static Sketch union(List<Sketch> sketches, int size) {
+        long common = sketches.stream().mapToLong(Sketch::limit).reduce(Long.MAX_VALUE, Math::min);
+        List<Long> all = sketches.stream()
+                .flatMap(sketch -> sketch.upTo(common).stream())
                 .sorted()
+                .distinct()
                 .toList();
-        return both.size() <= size
-                ? new Sketch(common, both)
-                : new Sketch(both.get(size - 1), List.copyOf(both.subList(0, size)));
+        return new Sketch(common, all).cutTo(size);
+    }
+
+    Sketch cutTo(int size) {
+        return hashes.size() <= size ? this : new Sketch(hashes.get(size - 1), List.copyOf(hashes.subList(0, size)));
     }
 
     /** About how many members the set has. */

@@ -23,6 +23,6 @@ class RowSampleTest {
                         .map(hash -> hash * gap)
                         .boxed()
                         .toList());
-        return new RowSample(null, new TreeMap<>(), new TreeMap<>(Map.of("id", sketch)));
+        return new RowSample(null, new TreeMap<>(), new TreeMap<>(Map.of("id", sketch)), null);
     }
 }

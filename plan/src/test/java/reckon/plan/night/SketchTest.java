@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SketchTest {
-    private static final int SIZE = RowSample.WHOLE_HASHES;
+    private static final int SIZE = RowSample.KEPT_HASHES;
     private static final Sketch EMPTY = new Sketch(Long.MAX_VALUE, List.of());
     private static final int TRIALS = 100;
 
@@ -42,9 +42,11 @@ class SketchTest {
 
     @Test
     void manyTasksThatReportAFewHashesEachGiveTheSketchOfAll() {
-        Sketch merged = IntStream.range(0, 100)
-                .mapToObj(task -> sketch(0, 40 * task, 40 * (task + 1)).union(EMPTY, SIZE / 8))
-                .reduce(EMPTY, (one, other) -> one.union(other, SIZE));
+        Sketch merged = Sketch.union(
+                IntStream.range(0, 100)
+                        .mapToObj(task -> sketch(0, 40 * task, 40 * (task + 1)).cutTo(SIZE / 8))
+                        .toList(),
+                SIZE);
         assertThat(merged).isEqualTo(sketch(0, 0, 4000));
     }
 
@@ -55,6 +57,6 @@ class SketchTest {
                 .limit(SIZE + 1)
                 .boxed()
                 .toList();
-        return new Sketch(Long.MAX_VALUE, hashes).union(EMPTY, SIZE);
+        return new Sketch(Long.MAX_VALUE, hashes).cutTo(SIZE);
     }
 }

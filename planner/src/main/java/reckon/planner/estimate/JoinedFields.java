@@ -72,7 +72,7 @@ final class JoinedFields {
         }
     }
 
-    private Optional<Field> trace(Rel rel, Column column) {
+    Optional<Field> trace(Rel rel, Column column) {
         if (rel instanceof Rel.Scan scan) {
             return Optional.of(Field.of(scan.source(), column));
         }

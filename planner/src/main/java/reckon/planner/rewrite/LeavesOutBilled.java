@@ -28,18 +28,20 @@ public final class LeavesOutBilled {
         }
     }
 
-    private final IntPredicate isOwnTable;
+    private final IntPredicate isEarlierTable;
+    private final IntPredicate isInput;
     private final Map<String, Flow> steps = new HashMap<>();
     private final Set<Column> fromEarlier = new HashSet<>();
     private Flow numbered = Flow.NONE;
 
-    private LeavesOutBilled(IntPredicate isOwnTable) {
-        this.isOwnTable = isOwnTable;
+    private LeavesOutBilled(IntPredicate isEarlierTable, IntPredicate isInput) {
+        this.isEarlierTable = isEarlierTable;
+        this.isInput = isInput;
     }
 
-    /** @param isOwnTable whether the source of that index is tables that this pipeline published before */
-    public static boolean in(Pipeline pipeline, IntPredicate isOwnTable) {
-        LeavesOutBilled walk = new LeavesOutBilled(isOwnTable);
+    /** The predicates are of the indexes of sources. One that is neither has no bearing. */
+    public static boolean in(Pipeline pipeline, IntPredicate isEarlierTable, IntPredicate isInput) {
+        LeavesOutBilled walk = new LeavesOutBilled(isEarlierTable, isInput);
         boolean thinsAnOutput = false;
         for (Pipeline.Step step : DropUnreadViews.keptSteps(pipeline)) {
             Flow flow = walk.visit(step.body());
@@ -55,7 +57,7 @@ public final class LeavesOutBilled {
         boolean thins = false;
         switch (rel) {
             case Rel.Scan scan ->
-                flow = new Flow(isOwnTable.test(scan.source()), !isOwnTable.test(scan.source()), false);
+                flow = new Flow(isEarlierTable.test(scan.source()), isInput.test(scan.source()), false);
             case Rel.Read read -> {
                 flow = Objects.requireNonNull(steps.get(read.step()));
                 follow(read.assignments());
