@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.PublishedPath;
+import reckon.plan.RunProfile;
 import reckon.plan.night.Night;
 
 /**
@@ -37,7 +38,7 @@ final class Twins {
 
     /** Refuses what is sure to be a second bill without running it. */
     static Optional<Refused> atAdmission(Command.Admit admit, List<Run> rivals) {
-        if (!admit.drawsNumbers() || admit.again()) {
+        if (!admit.drawsNumbers() || admit.again() || takesUpReplacedRows(admit.profile())) {
             return Optional.empty();
         }
         return rivals.reversed().stream()
@@ -60,7 +61,7 @@ final class Twins {
                 night.leavesOut().stream().map(PublishedPath::new).toList();
         for (Run rival : rivals.reversed()) {
             Night earlier = rival.profile().night();
-            if (earlier == null && rival.digest().equals(night.formerDigest())) {
+            if (earlier == null && rival.digest().equals(night.formerDigest()) && !takesUpReplacedRows(run.profile())) {
                 return Optional.of(new Refused(
                         Reason.ALREADY_BILLED,
                         "This night is already billed: key '%s' drew from the same series, and published mostly the same rows."
@@ -87,6 +88,12 @@ final class Twins {
             }
         }
         return Optional.empty();
+    }
+
+    /** It has rows to bill even if a later run had the very same files, since that one left out the replaced run's. */
+    private static boolean takesUpReplacedRows(RunProfile profile) {
+        Night night = profile.night();
+        return profile.replaces() != null && night != null && !night.leavesOut().isEmpty();
     }
 
     /** What a replaced run billed no longer counts, and a retired one's rows were given up with {@code --forget}. */

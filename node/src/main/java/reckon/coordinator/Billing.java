@@ -78,7 +78,9 @@ final class Billing {
                 .map(sources::get)
                 .filter(source -> source.spec().published())
                 .toList();
-        rollsUp = !bySize.isEmpty() && sources.get(bySize.getFirst()).spec().published();
+        rollsUp = !bySize.isEmpty()
+                && sources.get(bySize.getFirst()).spec().published()
+                && !isReferenceTable(bySize, planning);
         leavesOutBilled = LeavesOutBilled.in(planning.pipeline(), this::isOwnTable, index -> !isOwnTable(index));
         // A table's former name is not the pipeline's own. Only what it bills from cannot be such a table.
         IntPredicate isInput =
@@ -163,6 +165,12 @@ final class Billing {
 
     static String hashOf(Object value) {
         return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
+    }
+
+    /** Rates that another pipeline publishes can be larger than a night, and new ones make no other night. */
+    private boolean isReferenceTable(List<Integer> bySize, Planning planning) {
+        return bySize.stream().anyMatch(index -> !sources.get(index).spec().published())
+                && Lookup.servesManyRows(bySize.getFirst(), planning.pipeline(), planning.statistics());
     }
 
     private void sample(int index, Source read, Planning planning) {

@@ -248,6 +248,25 @@ class EarlierRunsTest {
         assertThat(table(ended("w-2"), "w")).containsExactly("0,1", "1,2");
     }
 
+    @Test
+    void aRunThatIsPlannedAgainBillsTheFilesThatItWasAdmittedWith() throws Exception {
+        String night = """
+                CREATE TABLE p AS SELECT id, next_number('p', row_number() OVER (ORDER BY id)) AS no FROM '%s/*.parquet'
+                ANTI JOIN read_parquet('published/*/p/*.parquet', columns = {id: 'BIGINT'}) USING (id);""";
+        List<String> nights = List.of("p-1", "p-2", "p-3");
+        submit("p-0", "CREATE TABLE p0 AS SELECT " + NEVER + " AS id, next_number('p', row_number() OVER ())");
+        for (String key : nights) {
+            cluster.writeInput(key + "/a.parquet", "SELECT " + nights.indexOf(key) + "::BIGINT AS id");
+            submit(key, night.formatted(key));
+        }
+        cluster.writeInput("p-2/late.parquet", "SELECT 7::BIGINT AS id");
+        cluster.writeInput("p-3/a.parquet", "SELECT 8::BIGINT AS id");
+        client.post("/v1/runs/p-0/cancel", Map.of());
+
+        assertThat(table(ended("p-2"), "p")).containsExactly("1,2");
+        assertThat(ended("p-3").path("error").asString()).contains("p-3/a.parquet has changed");
+    }
+
     private static String unbilled(String table, String path, int upTo) {
         return "CREATE TABLE \"%s\" AS SELECT id %s;".formatted(table, notIn(path, upTo));
     }

@@ -44,6 +44,7 @@ class UpgradeTest {
             onlyItsOwnWarehouseGetsTheIdentity(cluster, away);
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9000,\"INV\":9,\"ORD\":5}");
             keysAndNightsStayUsed(cluster);
+            nightsAreKnownByWhatTheyPublished(cluster);
             aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
             seriesGoOn(cluster);
             oldAndNewSumsAreReadTogether(cluster);
@@ -86,6 +87,17 @@ class UpgradeTest {
                 Files.writeString(cluster.input().resolve("day=3/late.csv"), "id,customer,cents,note\n1,1,1,late\n");
         assertThat(night(cluster, "late-3", 3).expect(2).err()).contains("night-3");
         Files.delete(late);
+    }
+
+    private void nightsAreKnownByWhatTheyPublished(RunningCluster cluster) throws IOException {
+        Path file = cluster.input().resolve("day=3/depot.csv");
+        Path renamed = Files.move(file, file.resolveSibling("north.csv"));
+        assertThat(night(cluster, "renamed-3", 3).expect(2).err()).contains("--replaces 'night-3'");
+        Files.move(renamed, file);
+        String edited =
+                sql("invoices").replace("invoices", "bills").replace("AS total", "AS total, count(*) AS orders");
+        assertThat(cluster.run("edited-2", edited, "--set", "day=2").expect(2).err())
+                .contains("--replaces 'night-2'");
     }
 
     private void aNightRemovedByHandIsMissedUntilItIsRetired(RunningCluster cluster) {

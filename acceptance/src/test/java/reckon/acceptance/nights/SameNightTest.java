@@ -7,6 +7,7 @@ import static reckon.acceptance.nights.Office.events;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.local.Installation;
+import reckon.plan.night.InputRecord;
+import reckon.warehouse.Records;
 import tools.jackson.databind.JsonNode;
 
 /** A night under a new key. */
@@ -277,6 +280,16 @@ class SameNightTest {
     }
 
     @Test
+    void oneReplacesItsFirstRunWithTheFilesThatALaterRunHad() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.publish("late", sql);
+        assertThat(RunningCluster.table(office.publish("second", sql, "replaces", office.key("first")), "billed"))
+                .hasSize(2000);
+    }
+
+    @Test
     void oneWhoseTableIsRenamedIsRefusedUntilItAlsoLeavesOutTheFormerName() {
         String unbilled = "SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)";
         office.publish("first", numbered(unbilled));
@@ -318,6 +331,41 @@ class SameNightTest {
         office.publish("first", sql);
         office.write("events/late.parquet", events(2000, 2003));
         office.assertBilled(sql);
+    }
+
+    @Test
+    void soIsOneThatAddsABalanceAndTestsTheSum() {
+        String sql = numbered(
+                "SELECT id FROM read_parquet('events/*.parquet') WHERE weight + (SELECT count(*) FROM $billed) > 2");
+        office.publish("first", sql);
+        office.assertBilled(sql + "-- again");
+    }
+
+    @Test
+    void publishedRatesThatAreLargerThanTheNightMakeNoRollUpOfIt() {
+        String rates = "CREATE TABLE rates AS SELECT range AS customer, 'E0' AS entity, %s AS rate FROM range(5000);";
+        String sql = BILLING.replace("customers.parquet", "published/$own-rates*/rates/*.parquet");
+        office.publish("rates1", rates.formatted("1.5"));
+        office.publish("first", sql);
+        office.publish("rates2", rates.formatted("2.5"), "replaces", office.key("rates1"));
+        office.assertBilled(sql);
+        office.deliver(2000);
+        office.publish("second", sql);
+    }
+
+    @Test
+    void aRefusedNightLeavesNoRecordOfItsInput() throws IOException {
+        Path records = Path.of(office.publish("first", BILLING).path("output").asString())
+                .resolveSibling(Records.FOLDER);
+        office.write("events/late.parquet", events(2000, 2001));
+        office.assertBilled(BILLING);
+        List<String> roots = new ArrayList<>();
+        try (var files = Files.newDirectoryStream(records, "input-*")) {
+            for (Path file : files) {
+                roots.add(InputRecord.decode(Files.readAllBytes(file)).root());
+            }
+        }
+        assertThat(roots).containsOnlyOnce(office.input.toString());
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
@@ -21,17 +20,34 @@ import reckon.planner.Statistics;
  */
 public record Lookup(int by, List<String> keys) {
     public static Optional<Lookup> into(int source, Pipeline pipeline, Statistics statistics) {
+        return joinsInto(source, pipeline)
+                .filter(sides -> 2
+                                * keysPerRow(sides.asking, statistics)
+                                * pipeline.sources().get(sides.by()).rows()
+                        <= pipeline.sources().get(source).rows())
+                .findFirst()
+                .map(sides -> new Lookup(
+                        sides.by(),
+                        sides.asked.stream().map(key -> key.column().name()).toList()));
+    }
+
+    /** Whether another source asks it for the same key many times, and its own sample has no key twice. */
+    public static boolean servesManyRows(int source, Pipeline pipeline, Statistics statistics) {
+        return joinsInto(source, pipeline)
+                .anyMatch(
+                        sides -> keysPerRow(sides.asking, statistics) < 1 && keysPerRow(sides.asked, statistics) == 1);
+    }
+
+    private static Stream<Sides> joinsInto(int source, Pipeline pipeline) {
         Map<String, Rel> steps = new HashMap<>();
         pipeline.steps().forEach(step -> steps.put(step.name(), step.body()));
         JoinedFields fields = new JoinedFields(pipeline, steps);
         return pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .flatMap(rel -> rel instanceof Rel.Join join ? sidesOf(join, fields) : Stream.empty())
-                .filter(sides -> sides.pick(source, pipeline, statistics))
-                .findFirst()
-                .map(sides -> new Lookup(
-                        sides.asking.getFirst().source(),
-                        sides.asked.stream().map(key -> key.column().name()).toList()));
+                .filter(sides -> sides.by() != source
+                        && sides.asked.stream().allMatch(key -> key.source() == source)
+                        && sides.asking.stream().allMatch(key -> key.source() == sides.by()));
     }
 
     private static Stream<Sides> sidesOf(Rel.Join join, JoinedFields fields) {
@@ -51,24 +67,19 @@ public record Lookup(int by, List<String> keys) {
         };
     }
 
+    private static double keysPerRow(List<JoinedFields.Field> fields, Statistics statistics) {
+        List<Expr> keys =
+                fields.stream().<Expr>map(field -> field.column().ref()).toList();
+        return statistics
+                .keys(fields.getFirst().source(), keys, Expr.Literal.TRUE)
+                .filter(sample -> sample.rows() > 0)
+                .map(sample -> (double) sample.distinct() / sample.rows())
+                .orElse(1.0);
+    }
+
     private record Sides(List<JoinedFields.Field> asking, List<JoinedFields.Field> asked) {
-        boolean pick(int source, Pipeline pipeline, Statistics statistics) {
-            int by = asking.getFirst().source();
-            if (by == source
-                    || asked.stream().anyMatch(key -> key.source() != source)
-                    || asking.stream().anyMatch(key -> key.source() != by)) {
-                return false;
-            }
-            List<Expr> keys = asking.stream()
-                    .map(JoinedFields.Field::column)
-                    .<Expr>map(Column::ref)
-                    .toList();
-            double keysPerRow = statistics
-                    .keys(by, keys, Expr.Literal.TRUE)
-                    .map(sample -> sample.distinct() / Math.max(1.0, sample.rows()))
-                    .orElse(1.0);
-            return 2 * keysPerRow * pipeline.sources().get(by).rows()
-                    <= pipeline.sources().get(source).rows();
+        int by() {
+            return asking.getFirst().source();
         }
     }
 }

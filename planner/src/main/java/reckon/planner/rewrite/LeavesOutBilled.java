@@ -1,6 +1,5 @@
 package reckon.planner.rewrite;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 
@@ -65,9 +65,9 @@ public final class LeavesOutBilled {
             case Rel.Project project -> follow(project.assignments());
             case Rel.Aggregate aggregate ->
                 aggregate.calls().stream()
-                        .filter(call -> call.arguments().stream().anyMatch(argument -> isEarlier(argument.reads())))
+                        .filter(call -> call.arguments().stream().anyMatch(argument -> isEarlier(argument)))
                         .forEach(call -> fromEarlier.add(call.result()));
-            case Rel.Filter filter -> thins = isEarlier(filter.predicate().reads());
+            case Rel.Filter filter -> thins = isEarlier(filter.predicate());
             case Rel.Join join -> thins = thins(join, inputs.getLast());
             case Rel.Opaque _ -> thins = flow.earlier();
             case Rel.Numbering _ -> numbered = numbered.with(flow);
@@ -86,18 +86,25 @@ public final class LeavesOutBilled {
         }
         return switch (join.kind()) {
             case ANTI -> right.earlier();
-            case INNER, SEMI -> isEarlier(join.condition().reads());
+            case INNER, SEMI -> isEarlier(join.condition());
             case LEFT, FULL, MARK, SINGLE -> false;
         };
     }
 
     private void follow(List<Assignment> assignments) {
         assignments.stream()
-                .filter(assignment -> isEarlier(assignment.value().reads()))
+                .filter(assignment -> isEarlier(assignment.value()))
                 .forEach(assignment -> fromEarlier.add(assignment.column()));
     }
 
-    private boolean isEarlier(Collection<Column> columns) {
-        return columns.stream().anyMatch(fromEarlier::contains);
+    /** A balance that is added to tonight's amount says nothing of what was billed, even if the sum is then tested. */
+    private boolean isEarlier(Expr value) {
+        if (value instanceof Expr.Ref ref) {
+            return fromEarlier.contains(ref.column());
+        }
+        boolean addsInput = value instanceof Expr.Call call
+                && call.function().equals("+")
+                && !fromEarlier.containsAll(value.reads());
+        return !addsInput && value.operands().stream().anyMatch(this::isEarlier);
     }
 }
