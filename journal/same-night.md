@@ -33,7 +33,10 @@ pairs, of a million rows unless said:
 | 512 | 0 | 0 | 0.01% | 100% | 100% | 89% |
 
 The ledger keeps the samples for good, which decided for 128: the settlement's record was 12 KB as JSON, before the 64 hashes
-of its files. A task reports an eighth of a sketch plus three times its share, with the limit up to which it is complete.
+of its files. But only the *larger* night needs many hashes, and that is usually the later one. So a run is judged with 2,048,
+and 128 are kept. In 2,000 simulated pairs, a first run with a hundredth of the rows was then always found, one with a two-hundredth
+99.8% of the time (2% before), and one with a thousandth 33%. A task reports 16 hashes plus three times its share, with the limit up
+to which it is complete.
 
 ## Where it is judged
 
@@ -43,7 +46,14 @@ tokens, read variables and files. Sampling small sources at admission would refu
 the series would still be unknown.
 
 To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other.
-`LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering.
+`LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering. A test of tonight's amount *plus* a
+balance is no such filter. A test of their difference is, since that is how a pipeline bills only what has changed.
+
+The exemption holds only against runs that those paths show. At first it held against all, and a table renamed in both places
+billed everything again. Replaced and retired runs stay exempt, since an operator took them out. So do all runs before one that
+was given `--again`, or a growing folder would need that every night. Without numbers there is no series to go by. A shared table
+alone would refuse `trial-*` beside `live-*`, so the earlier run's path must also match the new key. A pipeline without numbers whose
+only table is renamed cannot be told from a second pipeline, and runs.
 
 ## What was wrong at first
 
@@ -56,8 +66,17 @@ To read its own earlier tables does not exempt a pipeline: one that carries a ba
   would let `now() AS billed_at` bill twice after midnight. Instead, a run passes if SQL, variables or date differ *and* the
   scans' filters pass no row in common.
 
-What stays open: if the largest source is a reference table and most of its rows are corrected, that looks just like the
-next night's events beside the same customers, and it runs. So does a large source that is rewritten and read by other columns.
+- A pipeline that leaves out what it billed could not replace its first run once a late run had had the same files.
+
+## When the largest source is a reference table
+
+New rates beside the same events look like new events beside the same customers. The join tells them apart: a reference table has
+each key once, keeps its keys, and the smaller source asks for at most half of them. The planner's sample cannot show that keys are
+unique, since a stretch of events can go through the customers in turn. So the pass over whole rows also samples the keys, and a table
+too large for that pass stays open. Repeats in the planner's sample are certain, and they suffice for a published table: if the input
+asks it for a key many times, the run is no roll-up.
+
+A large source that is rewritten and then read by other columns leaves only its count of rows. An equal count is refused.
 
 ## A repeated key: hashes of what was read
 
@@ -71,7 +90,10 @@ next night's events beside the same customers, and it runs. So does a large sour
 A CRC is linear, so each read is shifted to its place in the file and added, and the record is the ranges and one sum. It sits
 below both readers and knows no format. A repeated key compares inode and times first, and reads those ranges again only
 where they differ: 157 ms with nine of 902 files copied anew. The record was 51 KB for 902 files, so it lies in the warehouse,
-and the ledger has its name. A run that is refused at its commit leaves that file behind.
+and the ledger has its name. The leader asks its own copy of the ledger first, and writes none for a run that will be refused.
+
+Parquet sources of up to 256 MiB are hashed whole. Beyond that, unread columns would multiply the I/O, and to refuse a file whose times
+have moved would refuse every copy. No result depends on those bytes.
 
 The settlement on 40 million events, on two workers of two slots, in turn with a build that neither hashed nor sampled: 5.65
 against 5.45 CPU seconds of the workers, and 1.81 against 1.92 s from submit to visible (medians of 12 warm runs; the least CPU
@@ -87,9 +109,16 @@ under half a task is not cut. A cluster with many more tasks than files pays for
 Looking for the writer's open file needs its user's rights and fails on NFS. A look at the last byte misses a writer of whole
 lines. So admission waits until a plain CSV file has been quiet for 3 s, or 12 s if it ends on a block, and sizes are compared
 again before the commit. A night whose files came earlier waits for nothing. A writer that stalls for longer needs `--expect`.
+A shorter wait would miss a writer that flushes every 2 s. The command names the file meanwhile.
 
 ## Runs of 0.2.0
 
 They stored one digest. `FormerDigests` tries the submission with the usual changes undone: comments, line ends, unread
 variables, late files. A renamed, missing or corrected file cannot be undone. Their counts of rows and numbers were rejected as
 evidence, since two nights can have the same.
+
+The warehouse still has their rows. At the commit `FormerTables` compares those with the new run's, without the columns that are made
+from numbers, for up to 16 runs and tables of up to 64 MiB. Equal rows alone would refuse every night of fixed fees. So most of the input
+must also be older than that run, or the table must list the input's rows while no variable is read. On a settlement of 300,000 events
+that 0.2.0 had published, this refused a renamed file, a missing file and an added statement, also after `recover`, and let the next night
+through. It missed the night once all files had new times and one was gone. New rates, which change every row, are missed too.

@@ -79,7 +79,7 @@ final class Twins {
                 continue;
             }
             Optional<String> deed = series.stream()
-                    .filter(rival.result().drawn()::containsKey)
+                    .filter(name -> rival.result().drawn().containsKey(name))
                     .findFirst()
                     .map("drew from the series '%s'"::formatted)
                     .or(() -> tableOfSamePipeline(run, rival).map("wrote the table %s"::formatted));

@@ -108,7 +108,8 @@ final class PlayedRuns implements AutoCloseable {
             try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
                 StagePlan plan = Planner.plan(pipeline, statistics, options).plan();
                 return new StagePlan(
-                        Lists.map(plan.sources(), source -> RowSampler.ask(source, RowSampler.Depth.SCANNED)),
+                        Lists.map(
+                                plan.sources(), source -> RowSampler.ask(source, RowSampler.Depth.SCANNED, List.of())),
                         plan.stages(),
                         plan.edges(),
                         plan.rounds(),

@@ -27,7 +27,7 @@ class PackingTest {
                                     List.of(),
                                     List.of(
                                             new TaskReport.OutputFile("t", "x".repeat(1000), 1, 2),
-                                            new TaskReport.OutputFile("t", "y", 1, 2, -3L)),
+                                            new TaskReport.OutputFile("t", "y", 1, 2, -3L, -4, 5L)),
                                     List.of()),
                             new long[] {Long.MIN_VALUE, 63, 64, -64, -65},
                             new long[0],
