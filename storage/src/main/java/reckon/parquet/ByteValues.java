@@ -1,5 +1,7 @@
 package reckon.parquet;
 
+import static reckon.parquet.ByteCursor.intAt;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector;
@@ -16,6 +18,8 @@ final class ByteValues implements Values {
     private int wordCount;
     private ByteCursor page = new ByteCursor(NO_BYTES, 0, 0);
     private int pageIndex;
+    /** Whether the page is as long as if all of its values had the expected length. */
+    private boolean sameLengths;
 
     private int capacity;
     private int[] codes = NONE;
@@ -54,7 +58,9 @@ final class ByteValues implements Values {
     public void setPlain(ByteCursor values, int count) {
         page = values;
         pageIndex = 0;
-        expectedBytesAValue = Math.max(0, (values.end - values.position) / Math.max(1, count) - Integer.BYTES);
+        int bytes = values.end - values.position;
+        expectedBytesAValue = Math.max(0, bytes / Math.max(1, count) - Integer.BYTES);
+        sameLengths = bytes == (Integer.BYTES + expectedBytesAValue) * count;
     }
 
     @Override
@@ -92,9 +98,15 @@ final class ByteValues implements Values {
     private void passValues(int count) {
         byte[] bytes = page.bytes;
         int position = page.position;
+        int passed = 0;
+        // While lengths repeat, as those of identifiers do, a value's place need not wait for the length before it.
+        int expected = expectedBytesAValue;
+        for (; sameLengths && passed < count && intAt(bytes, position) == expected; passed++) {
+            position += Integer.BYTES + expected;
+        }
         int signs = 0;
-        for (int i = 0; i < count; i++) {
-            int length = ByteCursor.intAt(bytes, position);
+        for (; passed < count; passed++) {
+            int length = intAt(bytes, position);
             signs |= length;
             position += Integer.BYTES + length;
         }

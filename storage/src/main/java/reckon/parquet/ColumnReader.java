@@ -76,7 +76,6 @@ public final class ColumnReader {
 
     private Vector gather(long firstRow, int[] rows, int count) {
         values.start(count);
-        int[] indexes = workspace.indexes(count);
         boolean[] nulls = null;
         int present = 0;
         for (int done = 0; done < count; ) {
@@ -84,7 +83,11 @@ public final class ColumnReader {
             int found =
                     Arrays.binarySearch(rows, done, count, (int) Math.min(Integer.MAX_VALUE, pageEndRow - firstRow));
             int inPage = (found < 0 ? ~found : found) - done;
-            shift(rows, done, inPage, (int) (firstRow - pageStartRow), indexes);
+            int[] indexes = rows;
+            if (done > 0 || firstRow != pageStartRow || presence != null) {
+                indexes = workspace.indexes(count);
+                shift(rows, done, inPage, (int) (firstRow - pageStartRow), indexes);
+            }
             int withValue = inPage;
             if (presence != null) {
                 nulls = nulls == null ? new boolean[count] : nulls;

@@ -80,6 +80,16 @@ class ParquetScanTest extends InputFixture {
         assertFiltered(input.pin("a.parquet"), 41);
     }
 
+    @Test
+    void passesTextWhoseLengthsAreEqualOrOnlyAddUpAsIfTheyWere() throws Exception {
+        input.copy(
+                "SELECT i AS id, md5(i::VARCHAR) AS equal,"
+                        + " left(md5(i::VARCHAR), CASE i % 100 WHEN 13 THEN 12 WHEN 57 THEN 20 ELSE 16 END) AS uneven"
+                        + " FROM range(5000) t(i)",
+                "a.parquet");
+        assertFiltered(input.pin("a.parquet"), 7);
+    }
+
     private void assertFiltered(Source source, int every) {
         Column id = Input.columns(source, "id").getFirst();
         List<RowFilter> filters = List.of(new Multiples(id, every), new Multiples(id, 2));
