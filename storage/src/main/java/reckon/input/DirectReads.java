@@ -2,7 +2,6 @@ package reckon.input;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
 
 /**
@@ -25,8 +25,9 @@ import reckon.parquet.ByteRange;
  */
 final class DirectReads implements AutoCloseable {
     private static final int ALIGNMENT = 4096;
-    private static final int BLOCK_BYTES = 512 << 10;
     /** For one call of {@link #expect}. A scan holds those of three calls, which bounds the buffers and the queue. */
+    private static final int BUFFER_BYTES = 8 << 20;
+
     private static final int MOST_BLOCKS = 16;
 
     private static final ExecutorService READERS = Executors.newFixedThreadPool(
@@ -36,9 +37,14 @@ final class DirectReads implements AutoCloseable {
     /** @param filled how many bytes of the buffer hold the file's, from the range's start */
     private record Block(ByteRange range, ByteBuffer buffer, CompletableFuture<Integer> filled) {}
 
+    /** The blocks of one call, which lie in one buffer. Each is one read, since a virtual disk charges by the request. */
+    private record Fetch(@Nullable ByteBuffer buffer, List<Block> blocks) {
+        static final Fetch NONE = new Fetch(null, List.of());
+    }
+
     private final FileChannel channel;
-    private List<Block> earlier = List.of();
-    private List<Block> latest = List.of();
+    private Fetch earlier = Fetch.NONE;
+    private Fetch latest = Fetch.NONE;
 
     private DirectReads(FileChannel channel) {
         this.channel = channel;
@@ -66,13 +72,22 @@ final class DirectReads implements AutoCloseable {
     List<ByteRange> expect(List<ByteRange> ranges) {
         release(earlier);
         earlier = latest;
-        latest = new ArrayList<>();
+        latest = Fetch.NONE;
+        if (ranges.isEmpty()) {
+            return ranges;
+        }
+        ByteBuffer buffer = emptyBuffer();
+        latest = new Fetch(buffer, new ArrayList<>());
         List<ByteRange> left = new ArrayList<>();
+        int used = 0;
         for (ByteRange range : ByteRange.merged(ranges, Long.MAX_VALUE)) {
             long at = range.start() / ALIGNMENT * ALIGNMENT;
             long end = Math.ceilDiv(range.end(), ALIGNMENT) * ALIGNMENT;
-            for (; at < end && latest.size() < MOST_BLOCKS; at += BLOCK_BYTES) {
-                latest.add(start(new ByteRange(at, Math.min(end, at + BLOCK_BYTES))));
+            if (used < BUFFER_BYTES && latest.blocks().size() < MOST_BLOCKS) {
+                int length = (int) Math.min(end - at, BUFFER_BYTES - used);
+                latest.blocks().add(start(new ByteRange(at, at + length), buffer.slice(used, length)));
+                at += length;
+                used += length;
             }
             if (at < end) {
                 left.add(new ByteRange(at, end));
@@ -81,11 +96,12 @@ final class DirectReads implements AutoCloseable {
         return left;
     }
 
-    private Block start(ByteRange range) {
+    private static ByteBuffer emptyBuffer() {
         ByteBuffer spare = SPARE.pollFirst();
-        ByteBuffer buffer = spare != null
-                ? spare
-                : Arena.global().allocate(BLOCK_BYTES, ALIGNMENT).asByteBuffer();
+        return spare != null ? spare : ReadAhead.hugePages(BUFFER_BYTES).asByteBuffer();
+    }
+
+    private Block start(ByteRange range, ByteBuffer buffer) {
         return new Block(
                 range,
                 buffer,
@@ -95,7 +111,7 @@ final class DirectReads implements AutoCloseable {
 
     private int fill(ByteBuffer buffer, ByteRange range) {
         try {
-            return channel.read(buffer.clear().limit((int) range.length()), range.start());
+            return channel.read(buffer, range.start());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -107,8 +123,8 @@ final class DirectReads implements AutoCloseable {
      */
     long read(long offset, ByteBuffer target) {
         long at = offset;
-        for (List<Block> blocks : List.of(earlier, latest)) {
-            for (Block block : blocks) {
+        for (Fetch fetch : List.of(earlier, latest)) {
+            for (Block block : fetch.blocks()) {
                 if (target.hasRemaining()
                         && block.range().start() <= at
                         && at < block.range().end()) {
@@ -125,10 +141,10 @@ final class DirectReads implements AutoCloseable {
     }
 
     /** A buffer cannot serve another read while the disk may still write to it. */
-    private static void release(List<Block> blocks) {
-        for (Block block : blocks) {
-            block.filled().join();
-            SPARE.addFirst(block.buffer());
+    private static void release(Fetch fetch) {
+        fetch.blocks().forEach(block -> block.filled().join());
+        if (fetch.buffer() != null) {
+            SPARE.addFirst(fetch.buffer());
         }
     }
 
@@ -136,8 +152,8 @@ final class DirectReads implements AutoCloseable {
     public void close() throws IOException {
         release(earlier);
         release(latest);
-        earlier = List.of();
-        latest = List.of();
+        earlier = Fetch.NONE;
+        latest = Fetch.NONE;
         channel.close();
     }
 }

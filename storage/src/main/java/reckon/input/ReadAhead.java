@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,20 +23,47 @@ final class ReadAhead {
     private static final int STEP_BYTES = 128 << 10;
 
     private static final long MAX_BYTES = 64 << 20;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
 
     private ReadAhead() {}
 
     private static final class Calls {
         static final int READ_ONLY_CLOSE_ON_EXEC = 0x80000;
         static final int WILL_NEED = 3;
+        static final int HUGE_PAGES = 14;
         static final MethodHandle OPEN = of("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
         static final MethodHandle CLOSE = of("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle ADVISE =
                 of("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final MethodHandle ALLOCATE = of("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
+        static final MethodHandle ADVISE_MEMORY =
+                of("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
         static MethodHandle of(String name, FunctionDescriptor signature) {
             Linker linker = Linker.nativeLinker();
             return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+        }
+    }
+
+    /**
+     * Memory for good, in huge pages if Linux has them: a disk fills those with fewer, larger requests. The JDK would
+     * clear what it allocates, and so make the pages small before we could ask.
+     */
+    static MemorySegment hugePages(int bytes) {
+        if (!AVAILABLE) {
+            return Arena.global().allocate(bytes, HUGE_PAGE_BYTES);
+        }
+        try {
+            var memory = (MemorySegment) Calls.ALLOCATE.invokeExact(HUGE_PAGE_BYTES, (long) bytes);
+            if (memory.address() == 0) {
+                throw new OutOfMemoryError("no memory for a read buffer of " + bytes + " bytes");
+            }
+            int _ = (int) Calls.ADVISE_MEMORY.invokeExact(memory, (long) bytes, Calls.HUGE_PAGES);
+            return memory.reinterpret(bytes);
+        } catch (Error e) {
+            throw e;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
         }
     }
 

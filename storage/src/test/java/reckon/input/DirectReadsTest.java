@@ -46,6 +46,21 @@ class DirectReadsTest extends InputFixture {
     }
 
     @Test
+    void whatDoesNotFitTheBufferIsLeftToTheCache() throws IOException {
+        Optional<DirectReads> opened = DirectReads.open(file);
+        assumeTrue(opened.isPresent(), "this file system has no direct reads");
+        try (DirectReads direct = opened.get()) {
+            List<ByteRange> left =
+                    direct.expect(List.of(new ByteRange(0, 3_000_000), new ByteRange(4_000_000, content.length)));
+            assertThat(left).hasSize(1);
+            int fetchedEnd = (int) left.getFirst().start();
+            ByteBuffer target = ByteBuffer.allocate(content.length - 4_000_000);
+            assertThat(direct.read(4_000_000, target)).isEqualTo(fetchedEnd).isGreaterThan(9_000_000);
+            assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, 4_000_000, fetchedEnd - 4_000_000));
+        }
+    }
+
+    @Test
     void everyReadGivesTheFilesBytesWhateverWasExpected() throws IOException {
         try (OpenFile open = new FolderFile(file, new Store.Entry("", content.length, Long.MAX_VALUE, ""))) {
             open.bypassCache();
