@@ -58,6 +58,7 @@ Wrong guesses:
 Not built: reading pages of long literals in place, since copying them is 1% of the scan; and decompressing only as far
 as needed, since the passing rows are spread evenly. What would help is not reading `event_id` and `received_at`, which
 only break ties and have 60% of the tags. That is a question for the planner.
+[Vectors](sparse-snappy.md) later halved Snappy's time.
 
 ## Reading the bytes
 

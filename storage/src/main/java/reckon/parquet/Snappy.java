@@ -10,6 +10,7 @@ import static reckon.parquet.SnappyMoves.STRETCH_BYTES;
  * Snappy, for pages of identifiers and timestamps. They compress into a literal and a copy of a few bytes for every
  * value, so the time goes into finding the next tag rather than into moving bytes. The loops here take a literal and a
  * copy in one step with no branch on their sizes, which the libraries do not (see journal/parquet-reader.md).
+ * Where vectors are faster, they only take what {@link SnappyMoves} leaves.
  */
 final class Snappy extends ByteCursor {
     /** A fast step reads and writes up to this many bytes without looking at the ends. */
