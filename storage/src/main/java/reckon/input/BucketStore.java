@@ -6,6 +6,9 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -29,7 +32,7 @@ final class BucketStore implements Store {
     public List<Entry> list(List<Glob> globs) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
-            Listing listing = new Listing(glob);
+            Listing listing = new Listing(glob, root.folderPrefix());
             forEach(glob.prefix(), entry -> {
                 listing.notice(entry.path());
                 if (glob.matches(entry.path()) && !entry.path().endsWith("/")) {
@@ -38,13 +41,34 @@ final class BucketStore implements Store {
             });
             found.putAll(listing.checked(
                     log -> {
-                        if (!log.startsWith(glob.prefix())) {
+                        if (log.startsWith(Listing.UP)) {
+                            exploreAbove(log, listing);
+                        } else if (!log.startsWith(glob.prefix())) {
                             forEach(log, entry -> listing.notice(entry.path()));
                         }
                     },
                     parallelism()));
         }
         return List.copyOf(found.values());
+    }
+
+    private void exploreAbove(String log, Listing listing) {
+        String name = log.replace(Listing.UP, "");
+        List<String> names = List.of(root.folderPrefix().split("/"));
+        int levels = (log.length() - name.length()) / Listing.UP.length();
+        String prefix = Stream.concat(names.stream().limit(names.size() - levels), Stream.of(name))
+                .collect(Collectors.joining("/"));
+        try {
+            s3.forEach(
+                    root.bucket(),
+                    prefix,
+                    object -> listing.notice(log + object.address().key().substring(prefix.length())));
+        } catch (ReckonException e) {
+            // Credentials may reach no further than the input.
+            if (e.kind() == ReckonException.Kind.TRANSIENT) {
+                throw e;
+            }
+        }
     }
 
     private void forEach(String prefix, Consumer<Entry> action) {

@@ -7,10 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyedFile;
 import reckon.input.csv.ColumnTypes;
@@ -19,12 +17,10 @@ import reckon.input.csv.CsvOptions;
 import reckon.input.csv.CsvOutline;
 import reckon.plan.ReckonException;
 
-/** Describes a site's CSV files. Each is read by its own header. A few vote on the types, and one of each dialect. */
+/** Describes a site's CSV files. Each is read by its own header. The {@link CsvVoters} show the types. */
 final class CsvSurvey {
-    private static final int VOTERS = 8;
-    private static final int BYTES_OF_ALL_VOTERS = 8 << 20;
+    private static final int BYTES_OF_A_SAMPLE = 1 << 20;
     private static final int BYTES_OF_A_LARGE_SAMPLE = 8 << 20;
-    private static final int BYTES_OF_A_NEW_DIALECT = 256 << 10;
 
     /** Of all the different headers of one source. They go into its plan. */
     private static final long MAX_HEADER_CHARACTERS = 16 << 20;
@@ -59,16 +55,13 @@ final class CsvSurvey {
                                         ? entry.version()
                                         : Fingerprint.ofCsv(file).text(),
                                 shared(CsvOutline.of(file, options)))));
-        List<Found> filled =
-                files.stream().filter(file -> file.outline.rows() > 0).toList();
-        int count = Math.min(VOTERS, filled.size());
         vote(
-                IntStream.range(0, count)
-                        .mapToObj(i -> filled.get(i * filled.size() / count))
-                        .toList(),
-                options.samplesMore() ? BYTES_OF_A_LARGE_SAMPLE : BYTES_OF_ALL_VOTERS / Math.max(2, count));
-        vote(ofNewDialects(filled), BYTES_OF_A_NEW_DIALECT);
-        vote(ofNewDialects(files), BYTES_OF_A_NEW_DIALECT);
+                CsvVoters.among(
+                        files,
+                        file -> file.entry.path(),
+                        file -> file.outline.rows() > 0,
+                        file -> file.outline.dialect()),
+                options.samplesMore() ? BYTES_OF_A_LARGE_SAMPLE : BYTES_OF_A_SAMPLE);
         return survey(files);
     }
 
@@ -96,17 +89,10 @@ final class CsvSurvey {
         });
     }
 
-    private List<Found> ofNewDialects(List<Found> files) {
-        SequencedMap<CsvDialect, Found> first = new LinkedHashMap<>();
-        files.forEach(file -> first.putIfAbsent(file.outline.dialect(), file));
-        first.keySet().removeAll(byDialect.keySet());
-        return List.copyOf(first.values());
-    }
-
     private void vote(List<Found> files, int bytes) {
         List<Layout> layouts = Parallel.map(
                 files,
-                options.samplesMore() ? 1 : Math.min(VOTERS, store.parallelism()),
+                options.samplesMore() ? 1 : Math.min(CsvVoters.COUNT, store.parallelism()),
                 found -> reading(
                         found.entry,
                         file -> ColumnTypes.detect(found.entry.path(), file, found.outline.dialect(), options, bytes)));
@@ -147,11 +133,8 @@ final class CsvSurvey {
     }
 
     private Layout withCounts(Layout layout, List<Found> files) {
-        int voters = (int) files.stream()
-                .filter(file -> byVoter.containsKey(file.entry.path()))
-                .count();
         long bytes = files.stream().mapToLong(file -> file.entry.bytes()).sum()
                 / layout.fields().size();
-        return layout.withFields(field -> new Layout.Field(field.name(), field.type(), field.votes() * voters, bytes));
+        return layout.withFields(field -> new Layout.Field(field.name(), field.type(), field.votes(), bytes));
     }
 }

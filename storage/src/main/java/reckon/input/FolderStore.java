@@ -32,7 +32,7 @@ final class FolderStore implements Store {
             for (Glob glob : globs) {
                 // A folder that cannot be examined must not pass for an empty one.
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
-                    Listing listing = new Listing(glob);
+                    Listing listing = new Listing(glob, root.toRealPath().toString());
                     visit(confined(glob.prefix()), glob.prefix(), glob, listing);
                     found.putAll(listing.checked(log -> explore(log, listing), 1));
                 }
@@ -48,6 +48,9 @@ final class FolderStore implements Store {
             return;
         }
         listing.notice(log);
+        if (log.startsWith(Listing.UP) && !Files.isReadable(root.resolve(log))) {
+            return;
+        }
         try (Stream<Path> children = Files.list(root.resolve(log))) {
             children.forEach(child -> listing.notice(log + child.getFileName()));
         } catch (IOException e) {

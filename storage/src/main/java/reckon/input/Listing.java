@@ -2,7 +2,9 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,11 +34,21 @@ final class Listing {
             new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
             new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile("")));
 
+    /** What such tables call the folders between their own and their files. */
+    private static final Pattern INSIDE_A_TABLE = Pattern.compile("[^=]+=.*|data|bucket-\\d+");
+
+    private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
+
+    static final String UP = "../";
+
     private final Glob glob;
+    private final String root;
     private final SortedMap<String, Store.Entry> found = new TreeMap<>();
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
-    Listing(Glob glob) {
+    /** @param root where the store's paths start */
+    Listing(Glob glob, String root) {
+        this.root = root;
         this.glob = glob;
     }
 
@@ -80,11 +92,34 @@ final class Listing {
                             + " file. Move it away, start its name with _, or choose files with a glob such as '"
                             + glob.explicit() + "'.");
         }
+        refuseUnpackedCopies();
         return found;
+    }
+
+    /** Packing or unpacking a file often leaves both forms, and each row would count twice. */
+    private void refuseUnpackedCopies() {
+        Map<String, String> byPlainName = new HashMap<>();
+        for (String path : found.keySet()) {
+            String other = byPlainName.put(COMPRESSED.matcher(path).replaceFirst(""), path);
+            if (other != null) {
+                throw new ReckonException(
+                        DATA,
+                        "'" + glob + "' matches both " + other + " and " + path + ", which by name are one file."
+                                + " Remove one, or rename it if its rows are others.");
+            }
+        }
     }
 
     private void refuseTables(Consumer<String> explore, int threads) {
         SortedSet<String> folders = new TreeSet<>(List.of("", glob.prefix().isEmpty() ? "" : glob.prefix() + "/"));
+        String up = UP;
+        for (String name : List.of(root.split("/")).reversed()) {
+            if (!INSIDE_A_TABLE.matcher(name).matches()) {
+                break;
+            }
+            folders.add(up);
+            up += UP;
+        }
         for (String path : found.keySet()) {
             int slash = path.lastIndexOf('/');
             for (; slash > 0; slash = path.lastIndexOf('/', slash - 1)) {

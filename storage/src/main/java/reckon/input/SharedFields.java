@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -59,6 +60,9 @@ final class SharedFields {
             }
         }
         count(columns, files, surveys);
+        if (format == Format.CSV) {
+            countVoters(columns, files);
+        }
         boolean toText = options.unionByName();
         SequencedMap<String, Source.Field> fields = new LinkedHashMap<>();
         columns.forEach((key, column) ->
@@ -156,10 +160,27 @@ final class SharedFields {
         }
     }
 
+    /** Each site had voters of its own, of which only those of the whole source count. */
+    private static void countVoters(Map<String, SharedFields> columns, List<AgreedFile> files) {
+        columns.values().forEach(column -> column.votes.clear());
+        for (AgreedFile voter : CsvVoters.among(
+                files,
+                file -> file.file().path(),
+                file -> file.file().rows() > 0,
+                file -> Objects.requireNonNull(file.layout().csv()))) {
+            for (Layout.Field field : voter.layout().fields()) {
+                SharedFields column = columns.get(Layout.keyOf(field.name()));
+                if (column != null && field.votes() > 0) {
+                    column.votes.merge(field.type(), 1, Integer::sum);
+                }
+            }
+        }
+    }
+
     private Type type(Format format, boolean toText) {
         List<Type> types = List.copyOf(votes.keySet());
         if (types.size() <= 1) {
-            return types.isEmpty() ? firstType : types.getFirst();
+            return !types.isEmpty() ? types.getFirst() : format == Format.CSV ? Type.VARCHAR : firstType;
         }
         Optional<Type> common = format == Format.CSV ? guessed(types) : Widening.common(types, toText);
         return common.orElseGet(() ->

@@ -16,5 +16,7 @@ public enum Leaf {
     /** Plans hold times of day in microseconds. Polars writes these. */
     NANOSECOND_TIME,
     /** More than 38 digits, which DuckDB rounds to a DOUBLE. */
-    WIDE_DECIMAL
+    WIDE_DECIMAL,
+    /** In a list of structs of one field, as Avro and Spark's legacy format write it. DuckDB drops the struct. */
+    IN_LEGACY_LIST
 }

@@ -64,7 +64,8 @@ public record LegacyCalendar(
             case DATE -> dates ? OptionalLong.of(DAY_OF_1582_10_15) : OptionalLong.empty();
             case INSTANT -> dates ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
             case INT96 -> int96 ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
-            case ORDINARY, NOTHING, NANOSECOND_INSTANT, NANOSECOND_TIME, WIDE_DECIMAL -> OptionalLong.empty();
+            case ORDINARY, NOTHING, NANOSECOND_INSTANT, NANOSECOND_TIME, WIDE_DECIMAL, IN_LEGACY_LIST ->
+                OptionalLong.empty();
         };
     }
 

@@ -1,6 +1,7 @@
 package reckon.parquet;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class SchemaParser {
     private static final int REPEATED = 2;
 
     private static final int UTF8 = 0;
+    private static final int LIST = 3;
     private static final int DECIMAL = 5;
     private static final int DATE = 6;
     private static final int TIMESTAMP_MILLIS = 9;
@@ -51,6 +53,7 @@ final class SchemaParser {
     private static final int INT_64 = 18;
 
     private static final int LOGICAL_STRING = 1;
+    private static final int LOGICAL_LIST = 3;
     private static final int LOGICAL_DECIMAL = 5;
     private static final int LOGICAL_DATE = 6;
     private static final int LOGICAL_TIME = 7;
@@ -75,6 +78,7 @@ final class SchemaParser {
     private int logical = ABSENT;
     private boolean utc;
     private int unit;
+    private boolean mayBeLegacyStruct;
 
     static List<ParquetColumn> parse(Thrift thrift) {
         int elementsLeft = thrift.list() - 1;
@@ -111,7 +115,14 @@ final class SchemaParser {
         }
         int elements = 1;
         for (int child = 0; child < children && elements <= MAX_ELEMENTS; child++) {
-            elements += new SchemaParser(thrift).readSubtree(thrift, leaves, depth + 1);
+            SchemaParser member = new SchemaParser(thrift);
+            member.mayBeLegacyStruct = (converted == LIST || logical == LOGICAL_LIST)
+                    && (member.name.equals("array") || member.name.equals(name + "_tuple"));
+            int first = leaves.size();
+            elements += member.readSubtree(thrift, leaves, depth + 1);
+            if (mayBeLegacyStruct && children == 1 && member.repetition != REPEATED) {
+                Collections.fill(leaves.subList(first, leaves.size()), Leaf.IN_LEGACY_LIST);
+            }
         }
         return elements;
     }

@@ -70,6 +70,33 @@ class CsvChecksTest extends InputFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"Total,,%d", "Summe:,,%d.00\n,,\nMade by Ann,,", ",Grand total,%d", ",,%d"})
+    void aLineOfTotalsIsNoRowThoughItsValuesFit(String totals) throws Exception {
+        for (int rows : List.of(3, 90_000)) {
+            input.write("a.csv", "id,note,kg\n" + "S1,x,5\n".repeat(rows) + totals.formatted(5 * rows));
+            assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "a.csv: line " + (rows + 2), "is the total");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Total,30", "Shell,5\nTotal,7", "a,1\nb,2\nc,3\nd,6", "a,1\nb,2\n,3", "a,0\nTotal,0"})
+    void aRecordThatOnlyLooksLikeTotalsIsARow(String records) throws Exception {
+        input.write("a.csv", "customer,kg\n" + records);
+        assertThat(input.scan(input.pin("a.csv"))).hasSameSizeAs(records.split("\n"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200_000})
+    void utf8IsNotReadInAnotherEncoding(int rows) throws Exception {
+        String text = "id,city\n" + "1,Kiel\n".repeat(rows) + "2,„Fuß“ Köln\n";
+        input.write("a.csv", text);
+        assertFails(DATA, () -> input.scan(input.pin("a.csv", "encoding", "'windows-1252'")), "a.csv", "is UTF-8");
+        input.write("a.csv", text.getBytes("windows-1252"));
+        assertThat(input.scan(input.pin("a.csv", "encoding", "'windows-1252'")).getLast())
+                .isEqualTo("2, „Fuß“ Köln");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"gz", "zst"})
     void onlyAnotherMemberMayFollowAMember(String format) throws Exception {
         byte[] first = compress("id\n1\n", format);

@@ -54,6 +54,9 @@ class CsvHeadersTest extends InputFixture {
             value = {
                 "x,b/y,z/~columns={a: 'TEXT', b: 'TEXT'}~a header or a record",
                 "NA,b/1,z/~columns={a: 'INT', b: 'TEXT'}&nullstr='NA'~a header or a record",
+                "Depot 7/a,b/x,y/~filename=false~a title or a header",
+                "Depot 7,,/a,b,c/1,2,3/~filename=false~a title or a header",
+                "No,Amount/x,2/y,3/~columns={a: 'TEXT', b: 'TEXT'}~a header or a record",
                 "id,,/x,y,z/p,q,r/~filename=false~a title or a header",
                 "Depot 7/a,b^1,2/3,4/~skip=1~carriage return",
                 "id,,/x,y,z/1,2,3/~filename=false~a title or a header",
@@ -112,19 +115,21 @@ class CsvHeadersTest extends InputFixture {
                 .containsExactly("1, Köln");
     }
 
-    @Test
-    void randomFilesGiveTheirRowsOrAnErrorThatNamesOne() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void randomFilesGiveTheirRowsOrAnErrorThatNamesOne(boolean doubtful) throws Exception {
         int cases = Integer.getInteger("csv.cases", 150);
         int refused = 0;
         for (int seed = 0; seed < cases; seed++) {
-            RandomCsv csv = new RandomCsv(seed);
+            RandomCsv csv = new RandomCsv(seed, doubtful);
             try {
                 assertThat(csv.readBy(input, "s" + seed))
                         .as("seed %d: %s %s", seed, csv.options, csv.texts)
                         .isEqualTo(csv.rows);
             } catch (ReckonException e) {
                 assertThat(e).hasMessageContaining(".csv");
-                refused++;
+                boolean byRule = e.toString().matches("(?s).*(must have its header|a title or a header).*");
+                refused += doubtful && byRule ? 0 : 1;
             }
         }
         assertThat(refused).isLessThan(cases / 6);

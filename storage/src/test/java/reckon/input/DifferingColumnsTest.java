@@ -1,8 +1,11 @@
 package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.io.InputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,5 +56,15 @@ class DifferingColumnsTest extends InputFixture {
         input.copy("SELECT 2::BIGINT AS v", "n.parquet");
         input.copy("SELECT 0.5::DOUBLE AS v", odd);
         assertFails(DATA, () -> input.scan(input.pin("*.parquet")), odd, "\"v\"", "DOUBLE", "BIGINT");
+    }
+
+    @Test
+    void aLegacyListOfOneFieldStructsIsNotFlattened() throws Exception {
+        try (InputStream stream = getClass().getResourceAsStream("spark-legacy-list.parquet")) {
+            input.write("a.parquet", stream.readAllBytes());
+        }
+        Source source = input.pin("a.parquet");
+        assertThat(input.scan(source, "grid")).containsExactly("[[0, 1]]");
+        assertThatThrownBy(() -> input.scan(source)).hasMessageContainingAll("a.parquet", "parcels", "legacy");
     }
 }

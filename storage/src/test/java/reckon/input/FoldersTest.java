@@ -15,8 +15,16 @@ import reckon.s3.S3Address;
 
 /** Which files a path stands for, in a folder and in a bucket. */
 class FoldersTest extends InputFixture {
+    private S3Address root;
+
+    private Store storeAt(String folder) throws Exception {
+        return root == null
+                ? new FolderStore(input.root.resolve(folder))
+                : new BucketStore(LocalS3.shared().store(), root.resolve(folder).toString(), false);
+    }
+
     private Store store(boolean bucket, String... paths) throws Exception {
-        S3Address root = bucket ? LocalS3.shared().newBucket().resolve("night") : null;
+        root = bucket ? LocalS3.shared().newBucket().resolve("night") : null;
         for (String path : paths) {
             input.write(path, "x");
             if (bucket) {
@@ -76,5 +84,16 @@ class FoldersTest extends InputFixture {
         }
         assertThat(list(store, Format.PARQUET, "lake/*/*.parquet")).containsExactly("lake/u/b.parquet");
         assertThat(list(store, Format.PARQUET, "lake/t/data/d=1/a.parquet")).hasSize(1);
+        for (String inside : List.of("lake/t/data", "lake/t/data/d=1")) {
+            assertFails(DATA, () -> list(storeAt(inside), Format.PARQUET, "**/*.parquet"), name, "../");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileBesideItsCompressedFormIsRefused(boolean bucket) throws Exception {
+        Store store = store(bucket, "a/1.csv", "a/1.csv.gz", "a/b/1.csv.gz");
+        assertFails(DATA, () -> list(store, Format.CSV, "a"), "a/1.csv and a/1.csv.gz");
+        assertThat(list(store, Format.CSV, "**/*.gz")).hasSize(2);
     }
 }

@@ -7,6 +7,7 @@ import static reckon.plan.ReckonException.Kind.TRANSIENT;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +58,28 @@ class MachinesTest extends InputFixture {
             assertThat(input.sampleRows(catalog, source)).containsExactly("1", "2");
             assertThat(catalog.pin(ONLY_Y).files()).extracting("path").containsExactly("y.parquet");
             assertThat(second.surveys).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void detectedTypesDoNotDependOnWhereTheFilesLie() throws Exception {
+        Random random = new Random(1);
+        for (int night = 0; night < 12; night++) {
+            for (int file = 0; file < 20; file++) {
+                String path = "/n%d/%d.csv".formatted(night, file);
+                String text =
+                        "id,kg\n%s,%s\n".formatted(random.nextBoolean() ? "007" : "7", file == night ? "1.5" : "1");
+                input.write("all" + path, text);
+                input.write("m" + (1 + random.nextInt(3)) + path, text);
+                input.write("m" + (1 + random.nextInt(3)) + path, text);
+            }
+            SourceSpec spec = Input.spec("n" + night + "/*.csv");
+            try (Catalog catalog = catalog(20)) {
+                String all = input.root.resolve("all").toString();
+                try (Catalog shared = Catalog.shared(input.site, all, all)) {
+                    assertThat(Input.schema(catalog.pin(spec))).isEqualTo(Input.schema(shared.pin(spec)));
+                }
+            }
         }
     }
 

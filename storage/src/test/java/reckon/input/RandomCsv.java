@@ -53,7 +53,11 @@ final class RandomCsv {
     private final int skip;
     private final String usualDelimiter;
 
-    RandomCsv(long seed) {
+    private final boolean doubtful;
+
+    /** @param doubtful whether a title may have no blank line below it, and a file neither header nor record */
+    RandomCsv(long seed, boolean doubtful) {
+        this.doubtful = doubtful;
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         names = List.of("id", "note", "kg", "city").subList(0, 2 + random.nextInt(3));
         names.stream().filter(_ -> oneIn(3)).forEach(numeric::add);
@@ -116,14 +120,14 @@ final class RandomCsv {
                     : delimiter.repeat(names.size() - 1);
             lines.add("Depot 7" + padding);
             // Without declared names, only a blank line shows that it is no header.
-            lines.addAll(Collections.nCopies(options.contains("columns") ? random.nextInt(2) : 1, padding));
+            lines.addAll(Collections.nCopies(doubtful || options.contains("columns") ? random.nextInt(2) : 1, padding));
         }
         addNoise(lines);
         if (header) {
             Collections.shuffle(order, random);
             lines.add(line(order, delimiter));
         }
-        for (int record = pick(List.of(header ? 0 : 4, 1, 2, 3, 12)); record > 0; record--) {
+        for (int record = pick(List.of(header || doubtful ? 0 : 4, 1, 2, 3, 12)); record > 0; record--) {
             List<String> values = names.stream().map(this::value).toList();
             if (!values.stream().allMatch(String::isEmpty)) {
                 rows.add(Sql.commas(values, value -> value.isEmpty() ? "NULL" : value));

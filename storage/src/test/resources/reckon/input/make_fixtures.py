@@ -93,3 +93,11 @@ for name, version in [("spark", "v1"), ("spark-v2", "v2")]:
             "parquet.page.row.count.limit", 200
         ).option("parquet.dictionary.page.size", 2000).parquet(folder + "/t")
         shutil.copy(next(Path(folder).glob("t/*.parquet")), name + ".parquet")
+
+spark.conf.set("spark.sql.parquet.writeLegacyFormat", "true")
+with tempfile.TemporaryDirectory() as folder:
+    spark.range(1).selectExpr(
+        "array(named_struct('kg', id + 2)) parcels",
+        "array(array(id, id + 1)) grid",
+    ).coalesce(1).write.parquet(folder + "/t")
+    shutil.copy(next(Path(folder).glob("t/*.parquet")), "spark-legacy-list.parquet")

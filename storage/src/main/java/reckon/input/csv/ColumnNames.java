@@ -56,6 +56,10 @@ final class ColumnNames {
         return complete;
     }
 
+    boolean areAllText() {
+        return typesByKey.values().stream().allMatch(Type.VARCHAR::equals);
+    }
+
     /** Those of the option columns or names. */
     List<String> given() {
         return given;

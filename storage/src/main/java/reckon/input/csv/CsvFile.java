@@ -86,6 +86,10 @@ final class CsvFile {
         return compression.isEmpty() && charset.equals(UTF_8);
     }
 
+    long size() {
+        return file.size();
+    }
+
     Head head(long start, int maxBytes) {
         StoredBytes stored = new StoredBytes(file, new ByteRange(start, file.size()), false);
         try (Text text = new Text(stored, charset)) {
@@ -170,8 +174,9 @@ final class CsvFile {
                     .onMalformedInput(CodingErrorAction.REPLACE)
                     .onUnmappableCharacter(CodingErrorAction.REPLACE)
                     .replaceWith("\0");
+            boolean wide = encoding.name().startsWith("UTF-");
             return ReaderInputStream.builder()
-                    .setReader(new InputStreamReader(bytes, decoder))
+                    .setReader(new InputStreamReader(wide ? bytes : new NotUtf8(bytes, encoding), decoder))
                     .setCharset(UTF_8)
                     .get();
         }

@@ -3,8 +3,10 @@ package reckon.input.csv;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -32,6 +34,9 @@ final class CsvRows implements FileRows {
     /** Those that were read, or checked, in this window. */
     private final BitSet converted = new BitSet();
 
+    private final boolean endsFile;
+    private List<TotalsLine> mayBeTotals = List.of();
+
     /** @param rejected is told of each reject once */
     CsvRows(
             CsvFile file,
@@ -44,6 +49,7 @@ final class CsvRows implements FileRows {
         this.dialect = dialect;
         this.wanted = wanted;
         bad = storesRejects() ? rejected : this::fail;
+        endsFile = range.end() == file.size();
         text = file.text(range);
         long start = range.start() == 0 ? text.skip(dialect.firstRecord()) : range.start();
         records = new Records(
@@ -70,10 +76,21 @@ final class CsvRows implements FileRows {
     public int advance(int maxRows) {
         while (nextWindow()) {
             if (records.rows() > 0) {
+                mayBeTotals = List.of();
                 return records.rows();
             }
         }
+        mayBeTotals.forEach(this::refuseTotals);
         return 0;
+    }
+
+    private void refuseTotals(TotalsLine line) {
+        if (line.addsUp(file, dialect)) {
+            BadRecord record = line.record();
+            String cause = BadRecord.shown(record.text())
+                    + " is the total of the lines above it. Remove it, or drop it with a filter on its first column";
+            fail(new BadRecord(record.offset(), null, record.text(), cause));
+        }
     }
 
     /** Returns whether there was more text. All of a window's rows may be rejects. */
@@ -102,6 +119,13 @@ final class CsvRows implements FileRows {
     @Override
     public void check(int[] rows, int count) {
         convertRest(rows, count, (_, record) -> fail(record));
+        if (endsFile) {
+            mayBeTotals = Arrays.stream(rows, Math.max(0, count - TotalsLine.LAST_RECORDS), count)
+                    .filter(row -> row >= records.rows() - TotalsLine.LAST_RECORDS)
+                    .mapToObj(row -> TotalsLine.at(records, row, dialect))
+                    .flatMap(Optional::stream)
+                    .toList();
+        }
     }
 
     private void convertRest(int[] rows, int count, ColumnReader.Misfits misfits) {

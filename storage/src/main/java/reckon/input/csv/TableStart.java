@@ -155,6 +155,9 @@ final class TableStart {
                     throw lines.failure(below, "is the header, but other lines stand above it. Give skip to pass them");
                 }
             }
+            if (mayHideHeader(line)) {
+                throw undecided(line);
+            }
             return false;
         }
         if (known >= count
@@ -165,6 +168,11 @@ final class TableStart {
             return true;
         }
         throw undecided(line);
+    }
+
+    /** Where all columns are text, no type would stop a header of other names from becoming a row. */
+    private boolean mayHideHeader(Line line) {
+        return names.areAllText() && line.fields().stream().noneMatch(TableStart::isValue) && hasWordAboveValues(line);
     }
 
     private boolean looksLikeHeader(Line line) {

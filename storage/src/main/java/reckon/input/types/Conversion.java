@@ -46,7 +46,9 @@ public final class Conversion {
         }
         String type = column.leaves().contains(Leaf.WIDE_DECIMAL)
                 ? "decimals of more than 38 digits in a form"
-                : "a type, such as VARIANT,";
+                : column.leaves().contains(Leaf.IN_LEGACY_LIST)
+                        ? "a list of structs of one field, in a legacy form"
+                        : "a type, such as VARIANT,";
         String refusal = "the column " + column.name() + " has " + type
                 + " that Reckon cannot read. Leave it out of the pipeline, as with SELECT * EXCLUDE.";
         return cast("CASE WHEN " + value + " IS NOT NULL THEN error(" + Sql.literal(refusal) + ") END", to);
@@ -99,7 +101,7 @@ public final class Conversion {
     /** What the writer meant, in the stored type. */
     private String meant(String value, Leaf leaf, Type type) {
         String exact = switch (leaf) {
-            case ORDINARY, NOTHING, DATE, INSTANT -> value;
+            case ORDINARY, NOTHING, IN_LEGACY_LIST, DATE, INSTANT -> value;
             case INT96 ->
                 "make_timestamptz(epoch_us(%s['date'] + %s))"
                         .formatted(value, cast(inMicroseconds(value + "['time']", type), Type.of(Kind.TIME)));

@@ -38,6 +38,7 @@ public final class StoredTypes {
             return Optional.empty();
         }
         if (column.leaves().contains(Leaf.WIDE_DECIMAL)
+                || column.leaves().contains(Leaf.IN_LEGACY_LIST)
                 || NestedTypes.leaves(type) != column.leaves().size()) {
             return Optional.empty();
         }

@@ -1,0 +1,38 @@
+package reckon.input;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import reckon.input.csv.CsvDialect;
+
+/**
+ * Chooses the CSV files whose values decide the types: a few, and one of each dialect. A file that is chosen among all
+ * of a source's is also chosen among those of each site that holds it, so the types do not depend on where files lie.
+ */
+final class CsvVoters {
+    static final int COUNT = 8;
+
+    private static final long SCATTER = 0x9E3779B97F4A7C15L;
+
+    private CsvVoters() {}
+
+    static <T> List<T> among(
+            List<T> files, Function<T, String> path, Predicate<T> hasRecords, Function<T, CsvDialect> dialect) {
+        Comparator<T> order = Comparator.<T, Boolean>comparing(file -> !hasRecords.test(file))
+                .thenComparingLong(file -> path.apply(file).hashCode() * SCATTER)
+                .thenComparing(path);
+        List<T> sorted = files.stream().sorted(order).toList();
+        Set<CsvDialect> seen = new HashSet<>();
+        List<T> voters = new ArrayList<>();
+        for (T file : sorted) {
+            if (seen.add(dialect.apply(file)) || voters.size() < COUNT) {
+                voters.add(file);
+            }
+        }
+        return voters;
+    }
+}
