@@ -9,38 +9,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Order;
-import reckon.protocol.RelayTree;
-import reckon.protocol.RunShape.EdgeShape;
 import reckon.protocol.RunShape.Spread;
 
-/** Decides which worker runs which task, and tells it how to get the input. */
+/** Decides which worker runs which task. */
 final class Placement {
     private static final int MOST_ATTEMPTS = 24;
-    private static final int PUSH_PATIENCE_MILLIS = 100;
-    /** With a millisecond for each worker, what asking all producers may take. */
-    private static final int LONG_PULL_MILLIS = 300;
-
-    /** A relayed broadcast passes several workers, each of which sends it several times. */
-    private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
-
-    /** It counts from the last block that came, and all readers below a relay that hears nothing wait so long. */
-    private static final long LONGEST_RELAY_MILLIS = 2_000;
-
-    /** No reader gets any collected block before the collector has all, and each would pull from every producer. */
-    private static final int COLLECT_MILLIS = 500;
-
-    private static final long LONGEST_CROWDED_RELAY_MILLIS = 10_000;
-
     private static final long MACHINE_WAIT_MILLIS = 15_000;
     private static final long WORKER_WAIT_MILLIS = 45_000;
 
-    /** From a worker that is busy: measured between one-core machines, where sending takes as long as computing. */
-    private static final double PULL_BYTES_A_MILLISECOND = 25_000;
-
-    private static final double LOCAL_PULL_BYTES_A_MILLISECOND = 100_000;
-
     private final Run run;
-    private final double pullBytesAMillisecond;
+    private final InputSources sources;
     private final Backlog backlog = new Backlog();
     private final NextTask next;
     /** Queued since the last {@link #offer}. */
@@ -50,11 +28,7 @@ final class Placement {
 
     Placement(Run run) {
         this.run = run;
-        long hosts = run.shape.roster().stream()
-                .map(peer -> peer.address().replaceFirst(":[0-9]+$", ""))
-                .distinct()
-                .count();
-        this.pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
+        this.sources = new InputSources(run);
         this.next = new NextTask(run, backlog);
     }
 
@@ -70,7 +44,7 @@ final class Placement {
         }
         parked.remove(task);
         task.inputBytes = bytesOver(task, Spread.PARTITIONED) + bytesOver(task, Spread.FORWARD);
-        task.pullMillis = task.inputBytes / pullBytesAMillisecond;
+        task.pullMillis = sources.pullMillis(task.inputBytes);
         backlog.add(task, member);
         fresh.add(task);
     }
@@ -208,7 +182,7 @@ final class Placement {
         attempt.copy = !task.live.isEmpty();
         run.open(attempt);
         List<Order.Input> inputs = task.stage.shape.inputs().stream()
-                .map(edge -> inputOf(edge, task, member))
+                .map(edge -> sources.inputOf(edge, task, member))
                 .toList();
         run.members.send(
                 member,
@@ -227,52 +201,6 @@ final class Placement {
                 .filter(attempt -> attempt.task.equals(task) && !attempt.note.isEmpty())
                 .map(attempt -> attempt.note)
                 .reduce("its output was lost each time", (_, later) -> later);
-    }
-
-    private Order.Input inputOf(int edgeId, Task task, Member member) {
-        EdgeShape edge = run.edge(edgeId);
-        if (edge.spread() == Spread.FORWARD) {
-            Task producer = run.producerOf(edgeId).tasks.get(task.index);
-            List<Order.Source> sources = Lineage.sources(List.of(producer), member);
-            return new Order.Input(edgeId, 0, sources.isEmpty() ? null : sources.getFirst());
-        }
-        String home = run.homes.first(task.stage.id, task.index);
-        boolean isHome = home.equals(member.address);
-        if (edge.choice() || (task.result != null && !edge.forgets())) {
-            return new Order.Input(edgeId, 0, null);
-        }
-        if (run.shape.reachesEveryone(edge)) {
-            long relayMillis = run.shape.roster().size() > RelayTree.FAN_OUT
-                    ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND
-                    : 0;
-            long mostMillis = run.members.areCrowded() ? LONGEST_CROWDED_RELAY_MILLIS : LONGEST_RELAY_MILLIS;
-            int collectMillis = edge.collected() ? COLLECT_MILLIS : 0;
-            return new Order.Input(
-                    edgeId, pushPatienceMillis(edgeId) + collectMillis + (int) Math.min(relayMillis, mostMillis), null);
-        }
-        if (isHome) {
-            return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);
-        }
-        // One request to the home saves one to every producer, and a streamed block is nowhere else. But a large
-        // partition would come slowly from one busy core, and hold up the task that runs there.
-        boolean isLarge = (double) run.edgeBytes[edgeId] / edge.partitions() / pullBytesAMillisecond
-                > LONG_PULL_MILLIS + run.shape.roster().size();
-        boolean asksHome =
-                run.members.alive(home) != null && (edge.forgets() || (!isLarge && !run.avoided.contains(home)));
-        return asksHome
-                ? new Order.Input(edgeId, pushPatienceMillis(edgeId), new Order.Source(home, new int[0], new long[0]))
-                : new Order.Input(edgeId, 0, null);
-    }
-
-    /**
-     * The last producer has a message to send to every home. If they all ask for it meanwhile, they only hold it up. But
-     * what was lost with its producer will not come by waiting.
-     */
-    private int pushPatienceMillis(int edge) {
-        return PUSH_PATIENCE_MILLIS
-                + (run.producerOf(edge).lost.isEmpty()
-                        ? (int) (run.shape.roster().size() + run.members.commonStallMillis())
-                        : 0);
     }
 
     /** Returns a task for which there has been no worker for too long. */

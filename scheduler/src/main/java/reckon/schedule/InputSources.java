@@ -1,0 +1,92 @@
+package reckon.schedule;
+
+import java.util.List;
+import reckon.protocol.Order;
+import reckon.protocol.RelayTree;
+import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.RunShape.Spread;
+
+/** Tells an attempt where its input is, and for how long to wait for pushes before it pulls. */
+final class InputSources {
+    private static final int PUSH_PATIENCE_MILLIS = 100;
+    /** With a millisecond for each worker, what asking all producers may take. */
+    private static final int LONG_PULL_MILLIS = 300;
+
+    /** A relayed broadcast passes several workers, each of which sends it several times. */
+    private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
+
+    /** It counts from the last block that came, and all readers below a relay that hears nothing wait so long. */
+    private static final long LONGEST_RELAY_MILLIS = 2_000;
+
+    /** No reader gets any collected block before the collector has all, and each would pull from every producer. */
+    private static final int COLLECT_MILLIS = 500;
+
+    private static final long LONGEST_CROWDED_RELAY_MILLIS = 10_000;
+
+    /** From a worker that is busy: measured between one-core machines, where sending takes as long as computing. */
+    private static final double PULL_BYTES_A_MILLISECOND = 25_000;
+
+    private static final double LOCAL_PULL_BYTES_A_MILLISECOND = 100_000;
+
+    private final Run run;
+    private final double pullBytesAMillisecond;
+
+    InputSources(Run run) {
+        this.run = run;
+        long hosts = run.shape.roster().stream()
+                .map(peer -> peer.address().replaceFirst(":[0-9]+$", ""))
+                .distinct()
+                .count();
+        this.pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
+    }
+
+    double pullMillis(long bytes) {
+        return bytes / pullBytesAMillisecond;
+    }
+
+    Order.Input inputOf(int edgeId, Task task, Member member) {
+        EdgeShape edge = run.edge(edgeId);
+        if (edge.spread() == Spread.FORWARD) {
+            Task producer = run.producerOf(edgeId).tasks.get(task.index);
+            List<Order.Source> sources = Lineage.sources(List.of(producer), member);
+            return new Order.Input(edgeId, 0, sources.isEmpty() ? null : sources.getFirst());
+        }
+        String home = run.homes.first(task.stage.id, task.index);
+        boolean isHome = home.equals(member.address);
+        if (edge.choice() || (task.result != null && !edge.forgets())) {
+            return new Order.Input(edgeId, 0, null);
+        }
+        if (run.shape.reachesEveryone(edge)) {
+            long relayMillis = run.shape.roster().size() > RelayTree.FAN_OUT
+                    ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND
+                    : 0;
+            long mostMillis = run.members.areCrowded() ? LONGEST_CROWDED_RELAY_MILLIS : LONGEST_RELAY_MILLIS;
+            int collectMillis = edge.collected() ? COLLECT_MILLIS : 0;
+            return new Order.Input(
+                    edgeId, pushPatienceMillis(edgeId) + collectMillis + (int) Math.min(relayMillis, mostMillis), null);
+        }
+        if (isHome) {
+            return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);
+        }
+        // One request to the home saves one to every producer, and a streamed block is nowhere else. But a large
+        // partition would come slowly from one busy core, and hold up the task that runs there.
+        boolean isLarge = (double) run.edgeBytes[edgeId] / edge.partitions() / pullBytesAMillisecond
+                > LONG_PULL_MILLIS + run.shape.roster().size();
+        boolean asksHome =
+                run.members.alive(home) != null && (edge.forgets() || (!isLarge && !run.avoided.contains(home)));
+        return asksHome
+                ? new Order.Input(edgeId, pushPatienceMillis(edgeId), new Order.Source(home, new int[0], new long[0]))
+                : new Order.Input(edgeId, 0, null);
+    }
+
+    /**
+     * The last producer has a message to send to every home. If they all ask for it meanwhile, they only hold it up. But
+     * what was lost with its producer will not come by waiting.
+     */
+    private int pushPatienceMillis(int edge) {
+        return PUSH_PATIENCE_MILLIS
+                + (run.producerOf(edge).lost.isEmpty()
+                        ? (int) (run.shape.roster().size() + run.members.commonStallMillis())
+                        : 0);
+    }
+}
