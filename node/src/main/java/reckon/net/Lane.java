@@ -4,6 +4,6 @@ package reckon.net;
 public enum Lane {
     /** Delivered on a network thread, so the receiver must not block. */
     CONTROL,
-    /** Delivered on one thread of their own. A receiver that blocks slows the senders down. */
+    /** Delivered on one thread of their own, unless {@link Receiver#tookAtOnce}. Blocking there slows the senders down. */
     BULK
 }

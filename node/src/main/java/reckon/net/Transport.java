@@ -53,8 +53,8 @@ public final class Transport implements AutoCloseable {
     /** The most that one system call reads or writes. */
     private static final int CALL_BYTES = 256 << 10;
 
-    /** A connection starts with room for a whole TLS record, and gets more while it fills what it has. */
-    private static final int FIRST_READ_BYTES = 32 << 10;
+    /** A connection gets more while it fills what it has. With a small heap, Netty pools nothing larger. */
+    private static final int FIRST_READ_BYTES = 16 << 10;
 
     private static final int READS_A_TURN = 4;
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ import reckon.task.Kernel;
  */
 final class IdleWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(IdleWarmUp.class);
+    private static final int TRAFFIC_ROUNDS = 4;
     private static final int PLAYED_ROUNDS = 9;
     /** For a worker that cannot play whole runs. The others take only the first, which is quick to start. */
     private static final int KERNEL_ROUNDS = 16;
@@ -47,7 +49,8 @@ final class IdleWarmUp {
         this.firstPause = firstPause;
     }
 
-    static IdleWarmUp start(Kernel kernel, PlayedRuns runs) {
+    /** @param traffic sends a round of messages, unless it is told that the warm-up has stopped */
+    static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic) {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Runnable> steps = new ArrayList<>();
@@ -55,6 +58,8 @@ final class IdleWarmUp {
         steps.add(1, IdleWarmUp::warmStore);
         IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
                 .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
+        IntStream.range(0, runs.fits() ? TRAFFIC_ROUNDS : 0)
+                .forEach(_ -> steps.add(() -> traffic.accept(warmUp::isStopped)));
         // Else the first run would stop to collect what the warm-up left.
         steps.add(System::gc);
         Thread.ofPlatform()

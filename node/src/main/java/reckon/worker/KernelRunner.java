@@ -1,6 +1,8 @@
 package reckon.worker;
 
 import java.util.Iterator;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.input.InputRoots;
@@ -18,11 +20,11 @@ final class KernelRunner implements TaskRunner {
     private final PlayedRuns played;
     private final IdleWarmUp warmUp;
 
-    KernelRunner(Kernel kernel, PlayedRuns played, InputRoots roots) {
+    KernelRunner(Kernel kernel, PlayedRuns played, Consumer<BooleanSupplier> traffic, InputRoots roots) {
         this.played = played;
         this.roots = roots;
         this.kernel = kernel;
-        this.warmUp = IdleWarmUp.start(kernel, played);
+        this.warmUp = IdleWarmUp.start(kernel, played, traffic);
     }
 
     @Override

@@ -13,12 +13,12 @@ import reckon.exchange.Page;
 import reckon.exchange.WorkerCore;
 import reckon.exchange.WorkerEffects;
 import reckon.plan.Fold;
-import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
+import reckon.protocol.Packing;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.Topology;
 import reckon.protocol.Work;
@@ -97,7 +97,7 @@ final class PlayedCluster implements Effects {
     }
 
     private void deliver(String address, Message message, List<Page> pages) {
-        Message arrived = Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(message), Message.class);
+        Message arrived = Packing.unpack(Packing.pack(message));
         List<Page> copies = Lists.map(pages, page -> store.put(address, store.read(page)));
         Worker worker = workers.get(address);
         messages.add(

@@ -11,7 +11,9 @@ import org.apache.commons.io.FileUtils;
 import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.net.TrafficWarmUp;
 import reckon.net.Transport;
+import reckon.peers.Role;
 import reckon.plan.ReckonException;
 import reckon.task.Kernel;
 import reckon.task.MemorySplit;
@@ -57,6 +59,7 @@ public final class WorkerNode implements AutoCloseable {
                 folder -> new KernelRunner(
                         new Kernel(folder, settings.slots(), memoryOf(settings)),
                         new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
+                        stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
                         settings.inputRoots()));
     }
 

@@ -129,6 +129,34 @@ class TransportTest {
     }
 
     @Test
+    void aMessageThatIsTakenAtOnceNeverOvertakesOneThatWasNot() throws Exception {
+        Credentials credentials = credentials("a");
+        try (Node sender = new Node(credentials);
+                Node receiver = new Node(credentials) {
+                    @Override
+                    public boolean tookAtOnce(String from, Object message, List<byte[]> payloads) {
+                        return payloads.isEmpty() && messages.add(new Received(from, message, payloads));
+                    }
+                }) {
+            for (int i = 0; i < 2000; i++) {
+                List<byte[]> payloads = i % 50 == 7 ? List.of(new byte[1]) : List.of();
+                var _ = sender.transport.send(receiver.transport.address(), Lane.BULK, new Note(i), payloads);
+            }
+            for (int i = 0; i < 2000; i++) {
+                assertThat(receiver.messages.poll(30, TimeUnit.SECONDS).message())
+                        .isEqualTo(new Note(i));
+            }
+        }
+    }
+
+    @Test
+    void theWarmUpDeliversAllToItselfUnlessItIsStopped() throws Exception {
+        var identity = credentials("a").identity(Role.WORKER);
+        assertThat(TrafficWarmUp.round(identity, () -> true)).isFalse();
+        assertThat(TrafficWarmUp.round(identity, () -> false)).isTrue();
+    }
+
+    @Test
     void aReplyGoesBackOnTheConnectionThatBroughtTheMessage() throws Exception {
         Credentials credentials = credentials("a");
         try (Node sender = new Node(credentials);

@@ -32,8 +32,8 @@ class KernelRunnerTest {
         var kernel = new Kernel(dir, 1, memory);
         // The warm-up needs the kernel's lock, so it cannot end before this block does.
         synchronized (kernel) {
-            try (var runner =
-                    new KernelRunner(kernel, new PlayedRuns(dir.resolve("played"), memory), InputRoots.anywhere())) {
+            try (var runner = new KernelRunner(
+                    kernel, new PlayedRuns(dir.resolve("played"), memory), _ -> {}, InputRoots.anywhere())) {
                 assertThat(CompletableFuture.supplyAsync(
                                 () -> runner.run(work, 0, 0, "a", new NoEdges()).store()))
                         .succeedsWithin(Duration.ofSeconds(30))
