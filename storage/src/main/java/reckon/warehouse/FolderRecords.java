@@ -12,21 +12,15 @@ import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
 /** A record is written in staging and linked into place. A link, unlike a rename, fails if the name is taken. */
-record FolderRecords(FolderLayout layout, Disk disk) implements Records {
+record FolderRecords(FolderLayout layout, Disk disk, Drafts drafts) implements Records {
     @Override
     public boolean create(String name, byte[] bytes) {
         Path target = layout.records().resolve(name);
         try {
-            disk.createFolders(layout.records());
-            disk.createFolders(layout.staging());
-            Path draft = layout.staging().resolve("record-" + Names.unique());
-            try {
-                disk.write(draft, bytes);
+            return drafts.with(bytes, draft -> {
                 disk.sync(draft);
                 return link(target, draft);
-            } finally {
-                disk.deleteTree(draft);
-            }
+            });
         } catch (IOException e) {
             throw ReckonException.of("write " + target, e);
         }

@@ -30,6 +30,7 @@ final class FolderWarehouse implements Warehouse {
 
     private final FolderLayout layout;
     private final Disk disk;
+    private final Drafts drafts;
 
     FolderWarehouse(Path folder) {
         this(folder, Disk.PLAIN);
@@ -38,6 +39,7 @@ final class FolderWarehouse implements Warehouse {
     FolderWarehouse(Path folder, Disk disk) {
         this.layout = new FolderLayout(folder);
         this.disk = disk;
+        this.drafts = new Drafts(layout, disk);
     }
 
     @Override
@@ -182,7 +184,7 @@ final class FolderWarehouse implements Warehouse {
 
     @Override
     public Records records() {
-        return new FolderRecords(layout, disk);
+        return new FolderRecords(layout, disk, drafts);
     }
 
     @Override
@@ -233,6 +235,7 @@ final class FolderWarehouse implements Warehouse {
                     disk.deleteTree(staged);
                 }
             }
+            drafts.sweep();
         } catch (IOException e) {
             throw ReckonException.of("collect the staged files of " + layout.warehouse(), e);
         }
@@ -241,25 +244,18 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public void checkWritable() {
         try {
-            disk.createFolders(layout.records());
-            disk.createFolders(layout.staging());
-            String name = "probe-" + Names.unique();
-            Path probe = layout.staging().resolve(name);
-            try {
-                disk.write(probe, new byte[1]);
-                checkLink(layout.records().resolve(name), probe);
-            } finally {
-                disk.deleteTree(probe);
-            }
+            var _ = drafts.with(new byte[1], probe -> checkLink(layout.records().resolve(probe.getFileName()), probe));
         } catch (IOException e) {
             throw ReckonException.of("write to the warehouse " + layout.warehouse(), e);
         }
     }
 
     /** Device numbers would not tell: two mounts of one file system share theirs, and no link or rename crosses. */
-    private void checkLink(Path link, Path probe) throws IOException {
+    private boolean checkLink(Path link, Path probe) throws IOException {
         try {
             disk.link(link, probe);
+        } catch (NoSuchFileException e) {
+            throw e;
         } catch (FileSystemException e) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
@@ -271,7 +267,7 @@ final class FolderWarehouse implements Warehouse {
                                     Objects.toString(e.getReason(), e.toString())),
                     e);
         }
-        disk.deleteTree(link);
+        return disk.deleteTree(link);
     }
 
     private static Optional<Manifest> read(Path run, boolean withFiles) throws IOException {

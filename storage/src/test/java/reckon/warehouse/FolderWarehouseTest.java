@@ -111,6 +111,51 @@ class FolderWarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void whatANodeLeavesThatDiesAtAnyStepOfARecordOrProbeIsCollected() throws IOException {
+        boolean isDone = false;
+        for (int steps = 0; !isDone; steps++) {
+            FileUtils.cleanDirectory(root.toFile());
+            AtomicInteger untilDeath = new AtomicInteger(steps);
+            FolderWarehouse dying = new FolderWarehouse(folder, new Disk((_, _) -> {
+                if (untilDeath.getAndDecrement() <= 0) {
+                    throw new IOException("dead");
+                }
+            }));
+            try {
+                dying.checkWritable();
+                assertThat(dying.records().create("entry", new byte[1])).isTrue();
+                isDone = true;
+            } catch (ReckonException e) {
+                assertThat(e).hasRootCauseMessage("dead");
+            }
+
+            Warehouse leader = warehouse();
+            leader.collect(_ -> RunFate.OPEN);
+            leader.collect(_ -> RunFate.OPEN);
+            assertThat(FileUtils.listFiles(root.toFile(), null, true))
+                    .allMatch(file -> file.getName().equals("entry"));
+        }
+    }
+
+    @Test
+    void pausedNodeWhoseDraftWasCollectedStartsAgain() {
+        AtomicInteger links = new AtomicInteger();
+        FolderWarehouse paused = new FolderWarehouse(folder, new Disk((step, _) -> {
+            if (step.equals("link") && links.getAndIncrement() % 2 == 0) {
+                Warehouse leader = warehouse();
+                leader.collect(_ -> RunFate.OPEN);
+                leader.collect(_ -> RunFate.OPEN);
+            }
+        }));
+
+        paused.checkWritable();
+
+        assertThat(paused.records().create("entry", new byte[1])).isTrue();
+        assertThat(paused.records().names("")).containsExactly("entry");
+        assertThat(links).hasValue(4);
+    }
+
+    @Test
     void everythingIsSyncedBeforeTheRenameAndTheRenameAfterIt() throws IOException {
         assertThat(stepsOfPublishing())
                 .endsWith(
