@@ -89,5 +89,6 @@ export interface Detail {
     state: AttemptState,
     copy: boolean,
     note: string,
+    storing: number,
   ][];
 }

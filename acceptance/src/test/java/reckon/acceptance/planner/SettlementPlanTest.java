@@ -112,6 +112,7 @@ class SettlementPlanTest {
         assertThat(explanation.text())
                 .containsPattern("consensus rounds +15 +1\n")
                 .containsPattern("dedup by shipment_id +sealed .* already partitioned by shipment_id")
+                .containsPattern("dedup[a-z, ]*  +dedup events")
                 .contains("stays after the dedup");
     }
 }

@@ -9,7 +9,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Column;
 import reckon.plan.Edge;
+import reckon.plan.Fold;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
+import reckon.plan.Rel;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
@@ -40,14 +43,18 @@ public record Explanation(
         List<OperatorLine> operators,
         List<Rewritten.Note> rewrites,
         @Nullable Explanation naive) {
-    /** @param strongestClass that of the operator which needs the most from other workers */
+    /**
+     * @param strongestClass that of the operator which needs the most from other workers
+     * @param folds what takes the stage's blocks as they arrive: dedup, aggregate, sort or join table
+     */
     public record StageLine(
             int id,
             String name,
             @JsonProperty("class") String strongestClass,
             int tasks,
             @JsonProperty("task_seconds") double taskSeconds,
-            List<String> writes) {}
+            List<String> writes,
+            List<String> folds) {}
 
     /**
      * @param from the id of a stage, as are those of {@code to}
@@ -127,7 +134,23 @@ public record Explanation(
                 .map(OperatorClass::of)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();
-        return new StageLine(stage.id(), stage.name(), strongest.label(), stage.tasks(), stage.taskSeconds(), writes);
+        return new StageLine(
+                stage.id(),
+                stage.name(),
+                strongest.label(),
+                stage.tasks(),
+                stage.taskSeconds(),
+                writes,
+                Lists.map(Fold.of(stage), Explanation::label));
+    }
+
+    private static String label(Fold fold) {
+        if (fold.operator() instanceof Rel.Join) {
+            return "join table";
+        }
+        return fold.operator() instanceof Rel.Window
+                ? "sort"
+                : fold.operator() instanceof Rel.Dedup ? "dedup" : "aggregate";
     }
 
     private static EdgeLine line(Edge edge, List<List<Integer>> receives, EdgePrices.Price price) {

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.Lists;
 
 /** Lays an explanation out as tables of plain text. */
 final class ExplanationText {
@@ -86,12 +87,13 @@ final class ExplanationText {
 
     private void stages() {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("stage", "tasks", "each", "does"));
+        rows.add(List.of("stage", "tasks", "each", "folds on arrival", "does"));
         chosen.stages()
                 .forEach(stage -> rows.add(List.of(
                         Integer.toString(stage.id()),
                         Integer.toString(stage.tasks()),
                         seconds(stage.taskSeconds()),
+                        String.join(", ", Lists.distinct(stage.folds())),
                         stage.name())));
         section("Stages", rows);
     }
