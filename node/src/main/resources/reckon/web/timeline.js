@@ -8,6 +8,7 @@ import { byName, millis } from "./format.js";
 
 /** In the order of drawing, so that trouble stays visible when a row is thinner than a pixel. */
 const KINDS = {
+  storing: "#cfe8d5",
   done: "#a9c3e3",
   running: "#1f63c4",
   overtaken: "#8d95a1",
@@ -22,6 +23,9 @@ const TALLEST = 520;
 const STRAGGLER_FACTOR = 3;
 const STRAGGLER_LEAST_MILLIS = 500;
 
+/** When it left its slot, or -1. @param {Detail["attempts"][0]} attempt */
+const leftSlot = (attempt) => (attempt[9] < 0 ? attempt[5] : attempt[9]);
+
 /** Three times its stage's median makes an attempt a straggler. @param {Detail} detail */
 function stragglerLimits(detail) {
   const byStage = Map.groupBy(
@@ -30,7 +34,7 @@ function stragglerLimits(detail) {
   );
   return new Map(
     [...byStage].map(([stage, attempts]) => {
-      const times = attempts.map((attempt) => attempt[5] - attempt[4]).sort((a, b) => a - b);
+      const times = attempts.map((attempt) => leftSlot(attempt) - attempt[4]).sort((a, b) => a - b);
       return [stage, Math.max(STRAGGLER_LEAST_MILLIS, STRAGGLER_FACTOR * times[times.length >> 1])];
     }),
   );
@@ -61,7 +65,8 @@ function arrange(detail) {
     /** @type {number[]} */
     const freeAt = [];
     for (const attempt of attempts.sort((a, b) => a[4] - b[4])) {
-      const [start, end] = [attempt[4], attempt[5] < 0 ? detail.now_millis : attempt[5]];
+      const orNow = (/** @type {number} */ time) => (time < 0 ? detail.now_millis : time);
+      const [start, end] = [attempt[4], orNow(leftSlot(attempt))];
       const free = freeAt.findIndex((time) => time <= start + (end - start) / 2);
       const lane = free < 0 ? freeAt.length : free;
       freeAt[lane] = end;
@@ -72,6 +77,8 @@ function arrange(detail) {
         lane: lanes + lane,
         kind: kindOf(attempt, end - start > (limits.get(attempt[0]) ?? Infinity)),
       });
+      if (attempt[9] >= 0)
+        bars.push({ attempt, start: end, end: orNow(attempt[5]), lane: lanes + lane, kind: "storing" });
     }
     rows.push({ worker, lane: lanes });
     lanes += freeAt.length;
@@ -101,7 +108,7 @@ export function timeline(detail, width) {
   const canvas = html("canvas", {
     width: width * devicePixelRatio,
     height: (height + AXIS_HEIGHT) * devicePixelRatio,
-    "aria-label": `${bars.length} attempts on ${rows.length} workers`,
+    "aria-label": `${new Set(bars.map((bar) => bar.attempt)).size} attempts on ${rows.length} workers`,
   });
   const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
   pen.scale(devicePixelRatio, devicePixelRatio);
@@ -120,7 +127,7 @@ export function timeline(detail, width) {
       const barWidth = Math.max(least, x(bar.end) - x(bar.start) - 1);
       pen.fillStyle = colour;
       pen.fillRect(x(bar.start), bar.lane * laneHeight, barWidth, Math.max(least, laneHeight - 2));
-      pen.fillStyle = kind === "done" ? "#1c2430" : "#fff";
+      pen.fillStyle = kind === "done" || kind === "storing" ? "#1c2430" : "#fff";
       if (laneHeight >= 13 && barWidth >= 16)
         pen.fillText(String(bar.attempt[0]), x(bar.start) + 2, bar.lane * laneHeight + 11);
     }
