@@ -7,7 +7,7 @@ took 0.5 to 1.5 more. The filter keeps 5% of the rows, so we set out to produce 
 every selection. The earlier attempts are in [parquet-reader](parquet-reader.md#snappy) and [speed](speed.md).
 
 Figures are thread CPU times on an EPYC (Zen 5, AVX-512, 3.3 to 3.6 GHz by a chain of known latency) under a load of 60 to 150. Old and new
-ran in turn or side by side, and every output was compared. Means were 10 to 45% above the best times. None is from a real worker.
+ran in turn or side by side, and every output was compared. Means were 10 to 45% above the best times. None is from a real machine of a cluster.
 
 ## What the pages hold
 
@@ -75,7 +75,8 @@ process must not do so: no cache came of one that had.
 
 **Compiling.** Uncompiled, the first megabytes took a second. Getting there takes 2.6 to 3.0 CPU s, most of it for some 1,300 small methods
 of the library. Lower thresholds for our loops cut that to 1.7 s, but three of five such processes never became fast. That is more than a
-night of 60 million saves, so `SnappyTrial` does it in the idle warm-up, or after 8 GiB. **A cluster that is started for one short run stays scalar.**
+night of 60 million saves, so `SnappyTrial` does it only in the idle warm-up. **A worker whose first task comes before that stays scalar.** At first a busy
+worker also ran the trial, after 8 GiB. On real one-core workers that took over 2 CPU s from a run and lengthened its slowest scan, so it was removed.
 
 **Narrow vectors.** The same source is right with 16, 32 and 64 lanes. With AVX2 it tied with the scalar loops over the five pages (0.86 to
 1.47 times their speed). Hence a race, rather than a rule about processors, and the scalar loops stay. No ARM or Intel machine was tried.
@@ -114,7 +115,7 @@ From the page cache, before and after. The last four are one of those files, wri
 
 Of the 43 ns that are left, the moves take about 13, finding 9, the sums 6, and the copy from the read buffer 6.
 
-A real worker that started from its cache settled 20 million events (seed 73519) 16 times. Its trial fell into the tenth run, which took 9.8 CPU s.
+With that first trigger, a local worker that started from its cache settled 20 million events (seed 73519) 16 times. Its trial fell into the tenth run, which took 9.8 CPU s.
 Its tasks took 2.9 to 3.8 s in runs 2 to 9, and 2.0 to 2.7 s afterwards, while the machine's load was also falling.
 
 Without vectors the scan took as long as before, or up to 5% longer. `-XX:-UseFPUForSpilling` took 8% off that, but nothing that we could see off a

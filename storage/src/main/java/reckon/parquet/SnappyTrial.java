@@ -4,42 +4,35 @@ import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether Snappy is decoded with vectors. They are hundreds of times slower until they are compiled, and stay
  * slower on a processor that cannot shuffle a wide vector's bytes at once. So both ways race on a made-up page, which
- * gets them compiled, and the process changes over once vectors win. That takes seconds of processor time, which an
- * idle worker has, and a busy one spends only when it has lost as much without them.
+ * gets them compiled, and the process changes over once vectors win. That takes seconds of processor time, so only
+ * an idle worker does it.
  */
 public final class SnappyTrial {
+    private static final Logger LOG = LoggerFactory.getLogger(SnappyTrial.class);
     /** A smaller page does not pay for the lists. */
     private static final int LEAST_PAGE_BYTES = 16 << 10;
 
-    private static final long BYTES_BEFORE_TRIAL = 8L << 30;
     private static final int PAGE_BYTES = 48 << 10;
-    private static final int ROUNDS = 400;
+    private static final int ROUNDS = 600;
     private static final Duration PAUSE = Duration.ofMillis(20);
     /** One could be luck, when the other way was interrupted. */
     private static final int WINS_IN_A_ROW = 5;
 
-    private static final AtomicLong DECODED = new AtomicLong();
     private static volatile boolean won;
 
     private SnappyTrial() {}
 
     /** For a page of so many bytes that is about to be decoded. */
     static boolean favoursVectors(int storedBytes) {
-        if (storedBytes < LEAST_PAGE_BYTES) {
-            return false;
-        }
-        long before = DECODED.getAndAdd(storedBytes);
-        if (!won && before % BYTES_BEFORE_TRIAL + storedBytes >= BYTES_BEFORE_TRIAL) {
-            Thread.ofPlatform().name("snappy-trial").daemon().start(() -> run(() -> false));
-        }
-        return won;
+        return won && storedBytes >= LEAST_PAGE_BYTES;
     }
 
     /** Takes up to a quarter of a minute, mostly in pauses for the compiler. */
@@ -53,6 +46,7 @@ public final class SnappyTrial {
             wins = time(stored, page, true) < time(stored, page, false) ? wins + 1 : 0;
             if (wins == WINS_IN_A_ROW) {
                 won = true;
+                LOG.info("Snappy is decoded with vectors, which proved faster in round {}", round);
                 return;
             }
             LockSupport.parkNanos(PAUSE.toNanos());
