@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.parquet.SnappyTrial;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
 import reckon.task.Kernel;
@@ -56,6 +57,7 @@ final class IdleWarmUp {
         List<Runnable> steps = new ArrayList<>();
         IntStream.range(0, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
         steps.add(1, IdleWarmUp::warmStore);
+        steps.add(2, () -> SnappyTrial.run(warmUp::isStopped));
         IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
                 .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
         IntStream.range(0, runs.fits() ? TRAFFIC_ROUNDS : 0)
