@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -11,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
+import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.PublishedRuns;
@@ -70,17 +72,8 @@ final class Admission {
         String key = ticket.submission.key();
         tickets.add(ticket);
         try {
-            ticket.laps.time("warehouse", () -> {
-                publisher.requireInStep();
-                publisher.checkPlaceOf(key);
-            });
-            // Its input may be long gone, and that should not be the answer.
-            if (committedRun(key)
-                    .filter(run -> run.retention() != Retention.KEPT)
-                    .isPresent()) {
-                throw Majority.asMistake(Reply.Refused.retired(key));
-            }
-            Prepared prepared = PlanningThread.call(() -> prepare(ticket, null), () -> requireWanted(ticket));
+            ticket.laps.time("warehouse", publisher::requireInStep);
+            Prepared prepared = prepareBesideCheck(ticket);
             Command.Admit admit = prepared.admit();
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket.laps))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
@@ -95,6 +88,31 @@ final class Admission {
         } finally {
             tickets.remove(ticket);
             LOG.info("Admission of {} took {}", key, ticket.laps);
+        }
+    }
+
+    /** The warehouse is checked while the plan is made, and what is wrong with it comes before all else. */
+    private Prepared prepareBesideCheck(Ticket ticket) {
+        String key = ticket.submission.key();
+        CompletableFuture<String> place = Parallel.start("place-check", () -> {
+            publisher.checkPlaceOf(key);
+            return key;
+        });
+        try {
+            // Its input may be long gone, and that should not be the answer.
+            if (committedRun(key)
+                    .filter(run -> run.retention() != Retention.KEPT)
+                    .isPresent()) {
+                throw Majority.asMistake(Reply.Refused.retired(key));
+            }
+            return PlanningThread.call(() -> prepare(ticket, null), () -> {
+                if (place.isDone()) {
+                    var _ = Parallel.await(place);
+                }
+                requireWanted(ticket);
+            });
+        } finally {
+            var _ = Parallel.await(place);
         }
     }
 
