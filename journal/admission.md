@@ -91,3 +91,38 @@ second. It is now shared among the pages, and reused for twenty times its cost.
 A warehouse that hangs cannot be told from a large publication by time alone, and a fixed limit would hand a slow one
 round for ever. So after 5 s in one call a trivial write is tried beside it, and the leader hands over only if that hangs
 for 10 s too. This is tested with calls that block, not with a real lost mount.
+
+## Taking requests out of the row
+
+On 64 real workers, with a store that syncs every write, admission had grown to 2.5 s in a first run and 1.3 to 2.0 s later, and the
+commit from 0.2 s to 0.6 to 0.9 s. No step was slow. The checks of the warehouse and of the input had each added a request or two, and
+all of them stood in one row.
+
+| Change | What leaves the row |
+|---|---|
+| The two requests that find the logbook's end go together | One request at admission, and two at the commit |
+| A run that was just confirmed is published before the routine look | Two requests, whenever that look was due |
+| The warehouse and the key's place are checked while the plan is made | Two more. Their failure still comes before any other, and nothing reaches the ledger without them |
+| Samples start when a source is pinned | As much of their time as the binding takes |
+| The input's record is made when the scans end | Its encoding, and the second reading of a file that was read from several copies |
+| That record is written while the files are confirmed | The shorter of the two. A confirmation that is a second old by then is repeated |
+
+Samples need the fields that the pipeline reads, which only binding tells. Sampling all fields would read wide columns that nobody uses,
+so the guess is the fields that the SQL's text names, and it counts only if it is exactly right. `SELECT *` into a table pays for a second sample.
+
+The second reading is not rare: the customers' one file is cut into several tasks, which take different copies. It reads only such
+files, and only the parts that came from another copy.
+
+**Left in the row.** The logbook's entry, the look for a manifest and the manifest keep their order, since the [fence](warehouse-identity.md)
+rests on it. The record is not written early, or every failed run would leave one. A submission of the very files that a committed run
+billed, as a benchmark makes with `--again`, compares them with that run's record, which took 160 to 360 ms here. A real night does not.
+
+## Rehearsing a longer pipeline
+
+The large rehearsal planned four statements, and left most rules cold. It now plans the workers' made-up pipeline 12 times, and ends when
+real work arrives. Binding and planning the settlement job for 64 workers afterwards, in CPU seconds, two JVMs each on a busy machine, without the cache:
+
+| Rehearsal | Its cost | First plan, the planning thread (the process) | Second |
+|---|---|---|---|
+| The small pipeline, 4 times | 5.0, 5.1 | 0.63 (1.95), 0.67 (1.88) | 0.48 (1.42), 0.43 (1.44) |
+| **The long one, 12 times** | 19.7, 20.0 | 0.47 (1.44), 0.44 (1.30) | 0.42 (1.27), 0.40 (1.11) |

@@ -57,3 +57,35 @@ On a real local cluster of two workers of one slot and 1 GB, left idle first, th
 
 It does nothing for a cluster that is started for one run, so the one-machine benchmarks do not gain from it. Nor do they lose: in three
 pairs on six cores, a first run of 50 million events took 3.6 to 4.6 s against 3.6 to 4.8, and of a million 1.7 to 2.0 against 1.8 to 2.3.
+
+## Warming up on whole runs
+
+With folds and the new exchange, a real worker's compiler was back at 3.0 s in a first run, 1.9 in the second and 1.1 in the fourth.
+The JVM's log of one first run showed why. About 1,000 methods were compiled for the first time and 180 optimised, of which only 33
+had been optimised before and thrown away. So it was mostly code that the warm-up never ran, and not a wrong profile: the worker's
+core, folds, row samples, filters and arithmetic in Java. The first JDBC connection of a process also starts the flight recorder's
+metadata, and a worker made that connection for its first sample, with the leader waiting.
+
+A hand-made plan has to follow every change of the planner, and had not. Now the real planner plans a made-up pipeline, and the real
+scheduler and 4 to 9 real worker cores play it on one thread, with a queue for a network. Nine such runs replace 15 of the 16 rounds.
+
+Two workers of one slot and 3 GB that were told of one processor, 60 million events in 30 files, S3, the cache recorded, all results audited.
+CPU seconds of one worker, the mean of the two. The lines ran side by side, once, at a load of about 100 on 32 cores, which makes
+every figure larger than on a real machine. The warm-up's include the start of the process and the JVM's log.
+
+| | Warm-up | First run (compiler) | Second (compiler) |
+|---|---|---|---|
+| 16 rounds of the hand-made plan | 49 | 7.7 (1.35) | 6.3 (0.64) |
+| One round and 9 played runs | 52 | 6.4 (0.75) | 6.9 (1.37) |
+| **The same, `Tier4MinInvocationThreshold=150` and `Tier4InvocationThreshold=50000` (kept)** | 50 | 6.4 (0.64) | 6.1 (0.46) |
+| The same with other thresholds, those of C1 at a third or less, and no type profiles | 53 | 6.6 (0.54) | 6.1 (0.54) |
+| 7 rounds and 6 played runs, the kept flags, and trap limits of 0 | 55 | 6.5 (0.58) | 6.0 (0.21) |
+
+The kept flags send a method with a loop to C2 after 150 calls, which the warm-up reaches, and one without after 50,000, which a run
+seldom does. Without them the warm-up only moved the compiler's work into the second run.
+
+**Losers.** Raising the thresholds for loops as well (2,000 calls and 100,000 turns) cut the compiler to 0.6 s, but the tasks took 5.1 s
+for 4.2, and still 4.9 in the second run; that was on 900 small files. Trap limits of 0 leave the least to compile, and made the tasks
+4 to 6% slower in both trials. Method profiles in the cache were left at the JDK's default, and not measured apart.
+
+A worker with less than 500 MB of heap keeps the 16 rounds, since the planner and its databases would stay in its memory.

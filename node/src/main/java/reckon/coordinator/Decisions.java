@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
+import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -25,6 +27,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.plan.night.Night;
+import reckon.plan.night.Scanned;
 import reckon.raft.Outcome;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
@@ -45,6 +48,7 @@ final class Decisions implements AutoCloseable {
     private final long term;
     private final Path scratch;
     private final Function<PipelineRequest, InputVersions> versions;
+    private final EarlyRecords early = new EarlyRecords();
     private volatile boolean closed;
 
     Decisions(
@@ -83,20 +87,34 @@ final class Decisions implements AutoCloseable {
         insist(new Command.Fail(runId, term, error, Json.TEXT.writeValueAsString(figures)), _ -> {});
     }
 
+    void scanned(ActiveRun active, List<TaskReport> reports) {
+        List<Scanned> scans = InputVersions.scansOf(reports);
+        early.begin(
+                active.run().id(),
+                scans,
+                () -> versions.apply(active.plan().request()).recordOf(active, scans));
+    }
+
     void commit(ActiveRun active, List<TaskReport> reports, RunFigures work) {
         String runId = active.run().id();
         Thread.ofPlatform().name("commit").daemon().start(() -> {
             try {
-                Command.Publish publish = publication(active, reports, work);
                 long startMillis = System.currentTimeMillis();
-                publisher.confirm(runId, publish.files()).ifPresent(missing -> {
-                    LOG.info(
-                            "Run {}: looking for its {} files took {} ms",
-                            runId,
-                            publish.files().size(),
-                            System.currentTimeMillis() - startMillis);
-                    conclude(active, publish, missing, work);
-                });
+                List<TaskReport.OutputFile> files = filesOf(active, reports);
+                var looking = Parallel.start("confirm", () -> publisher.confirm(runId, files));
+                Command.Publish publish = publication(active, reports, files, work);
+                // The record of the input may have taken long, and then the files are looked for again.
+                Parallel.await(looking)
+                        .flatMap(missing ->
+                                publisher.isFresh(runId) ? Optional.of(missing) : publisher.confirm(runId, files))
+                        .ifPresent(missing -> {
+                            LOG.info(
+                                    "Run {}: recording its input and looking for its {} files took {} ms",
+                                    runId,
+                                    files.size(),
+                                    System.currentTimeMillis() - startMillis);
+                            conclude(active, publish, missing, work);
+                        });
             } catch (RuntimeException e) {
                 fail(
                         runId,
@@ -131,9 +149,7 @@ final class Decisions implements AutoCloseable {
         closed = true;
     }
 
-    private Command.Publish publication(ActiveRun active, List<TaskReport> reports, RunFigures work) {
-        var drawn = SeriesTally.count(
-                reports.stream().flatMap(report -> report.drawn().stream()).toList());
+    private List<TaskReport.OutputFile> filesOf(ActiveRun active, List<TaskReport> reports) {
         List<TaskReport.OutputFile> files = new ArrayList<>();
         reports.forEach(report -> files.addAll(report.files()));
         for (StagePlan.Table table : active.plan().stages().tables()) {
@@ -145,6 +161,13 @@ final class Decisions implements AutoCloseable {
                 }
             }
         }
+        return files;
+    }
+
+    private Command.Publish publication(
+            ActiveRun active, List<TaskReport> reports, List<TaskReport.OutputFile> files, RunFigures work) {
+        var drawn = SeriesTally.count(
+                reports.stream().flatMap(report -> report.drawn().stream()).toList());
         String summary = Json.TEXT.writeValueAsString(active.figures(work));
         return new Command.Publish(
                 active.run().id(),
@@ -174,6 +197,7 @@ final class Decisions implements AutoCloseable {
                         active,
                         twin.isEmpty() ? night : night.billedAs(twin),
                         reports,
+                        early,
                         sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));
     }
 

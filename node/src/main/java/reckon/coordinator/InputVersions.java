@@ -25,21 +25,15 @@ record InputVersions(Records records, InputFiles input) {
      *
      * @param isRefused whether the ledger will refuse that night, whose record would then be left behind
      */
-    Night keep(ActiveRun active, Night night, List<TaskReport> reports, Predicate<Night> isRefused) {
+    Night keep(
+            ActiveRun active, Night night, List<TaskReport> reports, EarlyRecords ahead, Predicate<Night> isRefused) {
         List<Source> sources = active.plan().stages().sources();
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
         if (pinned.isEmpty()) {
             return night;
         }
-        List<Scanned> scans =
-                reports.stream().flatMap(report -> report.scans().stream()).toList();
-        InputRecord record = InputRecord.of(input.root(), sources, scans);
-        input.mixedIn(record, pinned).ifPresent(path -> {
-            throw new ReckonException(
-                    ReckonException.Kind.DATA,
-                    "The copies of " + path + " differ, and the run has read parts of more than one."
-                            + " Remove the wrong one, or copy the file again.");
-        });
+        List<Scanned> scans = scansOf(reports);
+        byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
         if (active.run().state().isCommitted()) {
             // It is being made again, and keeps the record that it was committed with.
             changedSince(active.run(), pinned).ifPresent(path -> {
@@ -49,13 +43,30 @@ record InputVersions(Records records, InputFiles input) {
         }
         new Delivery(input, active.plan().request().expect())
                 .requireFinished(sources, active.run().admittedAtMillis());
-        byte[] bytes = record.encode();
+
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
         Night sampled = night.read(scans, name);
         if (!isRefused.test(sampled)) {
             records.create(name, bytes);
         }
         return sampled;
+    }
+
+    static List<Scanned> scansOf(List<TaskReport> reports) {
+        return reports.stream().flatMap(report -> report.scans().stream()).toList();
+    }
+
+    /** Fails if the run has mixed different copies of a file, which can take a second reading of it to tell. */
+    byte[] recordOf(ActiveRun active, List<Scanned> scans) {
+        List<Source> sources = active.plan().stages().sources();
+        InputRecord record = InputRecord.of(input.root(), sources, scans);
+        input.mixedIn(record, InputRecord.pinnedFiles(sources)).ifPresent(path -> {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "The copies of " + path + " differ, and the run has read parts of more than one."
+                            + " Remove the wrong one, or copy the file again.");
+        });
+        return record.encode();
     }
 
     /**

@@ -131,6 +131,11 @@ final class Publisher implements AutoCloseable {
         return Optional.ofNullable(missing.get());
     }
 
+    /** Whether all of the run's files were found a moment ago. */
+    boolean isFresh(String runId) {
+        return confirmations.has(runId);
+    }
+
     /** Blocks until the warehouse has every series that the ledger was told to start. */
     void recordNewSeries() {
         withinTerm(() -> {

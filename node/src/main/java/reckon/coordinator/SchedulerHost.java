@@ -333,6 +333,11 @@ final class SchedulerHost implements AutoCloseable {
         }
 
         @Override
+        public void scanned(String runId, int execution, List<TaskReport> reports) {
+            with(runId, execution, run -> decisions.scanned(run, reports));
+        }
+
+        @Override
         public void finished(String runId, int execution, List<TaskReport> reports, RunFigures figures) {
             with(runId, execution, run -> decisions.commit(run, reports, figures));
         }

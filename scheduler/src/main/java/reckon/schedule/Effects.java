@@ -19,6 +19,14 @@ public interface Effects {
     void propose(String runId, int execution, int round, List<RoundItem> items);
 
     /**
+     * Every task that reads input has a report. It is a chance to work ahead, and no promise: it may not be called, and
+     * {@link #finished} may bring other reports.
+     *
+     * @param reports by stage and task
+     */
+    default void scanned(String runId, int execution, List<TaskReport> reports) {}
+
+    /**
      * Every task has a report, every round is agreed and the digests match. Workers keep their blocks and reports
      * until {@link Scheduler#end}, in case another leader has to publish.
      *

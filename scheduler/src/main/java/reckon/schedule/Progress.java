@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import reckon.plan.Edge;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException.Kind;
 import reckon.plan.TaskReport;
 import reckon.protocol.Order;
@@ -24,12 +25,15 @@ final class Progress {
     private final Lineage lineage;
     private final Rounds rounds;
     private final boolean[] released;
+    private final List<StageState> scans;
+    private boolean scanned;
 
     Progress(Run run, Lineage lineage) {
         this.run = run;
         this.lineage = lineage;
         this.rounds = new Rounds(run, lineage);
         this.released = new boolean[run.shape.edges().size()];
+        this.scans = Lists.filter(run.stages, stage -> stage.stage.source().isPresent());
     }
 
     void decided(List<String> accepted, List<String> rejected) {
@@ -52,7 +56,22 @@ final class Progress {
             finish();
         } else {
             release();
+            noteScans();
         }
+    }
+
+    private void noteScans() {
+        if (!scanned && scans.stream().allMatch(stage -> stage.isComplete() && stage.storing == 0)) {
+            scanned = true;
+            run.effects.scanned(run.request.runId(), run.request.execution(), reportsOf(scans));
+        }
+    }
+
+    private static List<TaskReport> reportsOf(List<StageState> stages) {
+        return stages.stream()
+                .flatMap(stage -> stage.tasks.stream())
+                .map(task -> Objects.requireNonNull(task.finished).report())
+                .toList();
     }
 
     private boolean isReadable(int edge) {
@@ -63,11 +82,8 @@ final class Progress {
     private void finish() {
         Digests.mismatch(run).ifPresent(cause -> run.fail(Kind.DATA, cause));
         if (run.stop()) {
-            List<TaskReport> reports = run.stages.stream()
-                    .flatMap(stage -> stage.tasks.stream())
-                    .map(task -> Objects.requireNonNull(task.finished).report())
-                    .toList();
-            run.effects.finished(run.request.runId(), run.request.execution(), reports, RunSummary.figures(run));
+            run.effects.finished(
+                    run.request.runId(), run.request.execution(), reportsOf(run.stages), RunSummary.figures(run));
         }
     }
 
