@@ -107,6 +107,19 @@ all of them stood in one row.
 | The input's record is made when the scans end | Its encoding, and the second reading of a file that was read from several copies |
 | That record is written while the files are confirmed | The shorter of the two. A confirmation that is a second old by then is repeated |
 
+One coordinator, two workers and the 60-million night in 32 files, with a proxy that adds 30 ms to each of the leader's requests and 100 ms
+to a write. Two clusters of each build ran side by side on a busy machine, so the figures are noisy, and all runs were audited. The changes
+were measured together, and with the [new warm-up](start-up.md#warming-up-on-whole-runs); the laps tell them apart. In milliseconds:
+
+| | First run before | After | Second run before | After |
+|---|---|---|---|---|
+| Admission | 3,638, 2,128 | 1,299, 1,636 | 2,455, 1,800 | 1,232, 1,257 |
+| Of it, waiting for the warehouse | 147, 145 | none seen | 157, 231 | none seen |
+| Of it, samples after the binding | 1,057, 626 | 42, 46 | 466, 284 | 120, 54 |
+| From the write of the input's record to that of the manifest | 890, 750 | 670, 410 | 510, 560 | 350, 350 |
+
+What making the record early saves comes before that last span, and was not measured.
+
 Samples need the fields that the pipeline reads, which only binding tells. Sampling all fields would read wide columns that nobody uses,
 so the guess is the fields that the SQL's text names, and it counts only if it is exactly right. `SELECT *` into a table pays for a second sample.
 

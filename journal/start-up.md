@@ -88,4 +88,11 @@ seldom does. Without them the warm-up only moved the compiler's work into the se
 for 4.2, and still 4.9 in the second run; that was on 900 small files. Trap limits of 0 leave the least to compile, and made the tasks
 4 to 6% slower in both trials. Method profiles in the cache were left at the JDK's default, and not measured apart.
 
+Two more pairs with the final flags gave first runs of 5.3 and 5.5 s (compiler 0.6 and 0.5) against 6.2 and 6.0 (1.05 and 1.0), and second runs
+of 5.5 and 5.8 against 5.2 and 5.4. Those builds also differ in their transport. So a first run now costs what a second does, and a second has not gained.
+
+**On 64 real workers the played runs without the flags did not help:** the compiler still took 3.0 s in a first run and 1.8 in the second. That build
+also had a trial of a vector decoder that could run beside the tasks. Two workers on one machine send far fewer messages than 64, so this
+experiment says little about the compiler's work on the network's code.
+
 A worker with less than 500 MB of heap keeps the 16 rounds, since the planner and its databases would stay in its memory.
