@@ -80,6 +80,7 @@ class CatalogTest extends InputFixture {
         "007, 8",
         "2027-01-04, NULL",
         "2027-01-04, 5",
+        "2027-01-04, __HIVE_DEFAULT_PARTITION__",
         "K%C3%B6ln, a+b",
         "-5, 1.5",
         "2027_01, 2027_02",
