@@ -99,6 +99,7 @@ public record ReferenceRun(
             ReferenceStatements statements = new ReferenceStatements(
                     session,
                     empty,
+                    new FoldedCasts(empty, variables),
                     spec -> read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
             for (Definition definition : definitions) {
                 line = definition.line();

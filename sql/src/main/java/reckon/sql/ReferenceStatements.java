@@ -11,9 +11,10 @@ import tools.jackson.databind.JsonNode;
  * Executes the statements of the reference run, and keeps DuckDB's known faults out of them. DuckDB shows the plan only
  * of a query that reads no file, so each statement is first bound over empty tables, in a session of its own.
  *
+ * @param casts of the session with the empty tables
  * @param reads gives the SQL that reads a source
  */
-record ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads) {
+record ReferenceStatements(Session session, Session empty, FoldedCasts casts, Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
         List<FileReads.FileRead> files = new FileReads(session).in(definition);
@@ -21,8 +22,8 @@ record ReferenceStatements(Session session, Session empty, Function<SourceSpec, 
         String overEmpty =
                 definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
         if (definition.kind() == Definition.Kind.MACRO) {
-            session.execute(definition.createMacro(guardedMacro(body)));
-            empty.execute(definition.createMacro(overEmpty));
+            session.execute(definition.createMacro(WrittenCasts.guardedMacro(session, body)));
+            casts.createMacro(definition, overEmpty);
             return;
         }
         Optional<JsonNode> plan = plan(definition.select(overEmpty));
@@ -63,24 +64,8 @@ record ReferenceStatements(Session session, Session empty, Function<SourceSpec, 
             throw new Refusal("DuckDB gets an outer join or a scalar subquery over an ARRAY of fixed size wrong;"
                     + " for the reference run, cast the array to a list in an earlier statement");
         }
-        WrittenCasts.checkLiterals(plan, query);
+        casts.wholePlan(query, 0, plan);
         String guarded = WrittenCasts.guarded(empty, query, 0);
         WrittenCasts.check(guarded.equals(query) ? plan : empty.plan(guarded, 0));
-    }
-
-    /** Of a macro with one body, which is all that can be parsed as a query. */
-    private String guardedMacro(String text) {
-        Fragment macro = new Fragment(text, Lexer.tokens(text));
-        int as = macro.closing(0) + 1;
-        boolean isTable = macro.at(as + 1).is("table");
-        int start = macro.at(as + (isTable ? 1 : 0)).end();
-        String select = isTable ? "" : "SELECT";
-        try {
-            return text.substring(0, start)
-                    + WrittenCasts.guarded(session, select + text.substring(start), 0)
-                            .substring(select.length());
-        } catch (Refusal _) {
-            return text;
-        }
     }
 }

@@ -30,6 +30,7 @@ final class StatementBinder {
     private final Steps steps;
     private final Tables tables;
     private final Names names;
+    private final FoldedCasts casts;
 
     StatementBinder(
             Session session,
@@ -45,6 +46,7 @@ final class StatementBinder {
         this.context = new Context(columns, new Constants(plain), new Clock(settings.admitted()), steps);
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
+        this.casts = new FoldedCasts(session, settings.variables());
         session.setVariables(settings.variables());
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
@@ -76,10 +78,11 @@ final class StatementBinder {
         List<Fragment.Edit> sources = new FileReads(session)
                 .in(definition).stream().map(this::standIn).toList();
         if (definition.kind() == Definition.Kind.MACRO) {
-            session.execute(definition.createMacro(body.text(sources)));
+            casts.createMacro(definition, body.text(sources));
             return;
         }
-        JsonNode plan = planWithWholeConstants(definition, body.text(sources));
+        String query = body.text(sources);
+        JsonNode plan = casts.wholePlan(definition.select(query), body.line(), plan(definition, query));
         Restrictions.checkPlan(plan);
 
         names.noteReads(definition, plan);
@@ -108,21 +111,6 @@ final class StatementBinder {
         } catch (Refusal e) {
             throw Restrictions.explain(e, query);
         }
-    }
-
-    /** DuckDB computes the constant arguments of many functions as it binds, so their casts are in no plan. */
-    private JsonNode planWithWholeConstants(Definition definition, String query) {
-        JsonNode plan = plan(definition, query);
-        Stream<String> texts = Stream.concat(
-                settings.variables().values().stream(),
-                definition.body().tokens().stream().map(Token::text));
-        if (texts.noneMatch(WholeText::isDoubtful)) {
-            return plan;
-        }
-        String select = definition.select(query);
-        WrittenCasts.checkLiterals(plan, select);
-        String guarded = WrittenCasts.withConstantsGuarded(session, select, definition.line());
-        return guarded.equals(select) ? plan : session.plan(WrittenCasts.named(guarded, plan), definition.line());
     }
 
     private Fragment.Edit standIn(FileReads.FileRead read) {

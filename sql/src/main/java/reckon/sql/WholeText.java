@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reckon.plan.Type;
 
 /**
@@ -65,6 +66,14 @@ enum WholeText {
     /** Whether some cast could drop a part of it. */
     static boolean isDoubtful(String text) {
         return DATE_OR_TIME.matcher(text).find() && !TIMESTAMP.matches(text);
+    }
+
+    /** Whether it is a complaint, followed by a text that deserves it. */
+    static boolean isJustComplaint(String text) {
+        return Stream.of(values())
+                .anyMatch(whole -> text.startsWith(whole.complaint())
+                        && text.length() > whole.complaint().length()
+                        && !whole.matches(text.substring(whole.complaint().length())));
     }
 
     boolean matches(String text) {

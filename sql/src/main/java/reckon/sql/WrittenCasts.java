@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
@@ -33,16 +32,46 @@ final class WrittenCasts {
 
     /** The query with the operand of each explicit cast guarded. Columns without a name of their own get another. */
     static String guarded(Session session, String query, int line) {
-        return guarded(session, query, line, _ -> true);
+        WrittenCasts casts = new WrittenCasts(query);
+        for (JsonNode node : Nodes.all(session.syntaxTree(query, line))) {
+            formOf(node).ifPresent(whole -> casts.tokenOf(node).ifPresent(token -> casts.guard(node, token, whole)));
+        }
+        return casts.before.isEmpty() ? query : casts.text();
     }
 
-    static String withConstantsGuarded(Session session, String query, int line) {
-        return guarded(
-                session,
-                query,
-                line,
-                cast -> Nodes.all(cast).stream()
-                        .noneMatch(node -> Nodes.type(node).equals("COLUMN_REF")));
+    /** @param text all that follows a macro's name; it stays as it is if its body cannot be parsed as a query */
+    static String guardedMacro(Session session, String text) {
+        Fragment macro = new Fragment(text, Lexer.tokens(text));
+        int as = macro.closing(0) + 1;
+        boolean isTable = macro.at(as + 1).is("table");
+        int start = macro.at(as + (isTable ? 1 : 0)).end();
+        String select = isTable ? "" : "SELECT";
+        try {
+            return text.substring(0, start)
+                    + guarded(session, select + text.substring(start), 0).substring(select.length());
+        } catch (Refusal e) {
+            if (String.valueOf(e.getMessage()).contains(WholeText.COMPLAINT)) {
+                throw e;
+            }
+            return text;
+        }
+    }
+
+    /** Whether a date or time is made of a constant that is neither written out nor a variable. */
+    static boolean castsComputedConstant(Session session, String query, int line) {
+        return Nodes.all(session.syntaxTree(query, line)).stream()
+                .filter(node -> formOf(node).isPresent())
+                .map(cast -> cast.path("child"))
+                .anyMatch(operand -> !Nodes.text(operand, "class").equals("CONSTANT")
+                        && !Nodes.text(operand, "function_name").equals("getvariable")
+                        && Nodes.all(operand).stream()
+                                .noneMatch(node -> Nodes.type(node).equals("COLUMN_REF")));
+    }
+
+    private static Optional<WholeText> formOf(JsonNode node) {
+        return Nodes.text(node, "class").equals("CAST")
+                ? WholeText.of(Nodes.text(node.path("type_expr"), "type_name"))
+                : Optional.empty();
     }
 
     /** A guarded query with the names that its columns had before. */
@@ -72,17 +101,6 @@ final class WrittenCasts {
         }
     }
 
-    private static String guarded(Session session, String query, int line, Predicate<JsonNode> chosen) {
-        WrittenCasts casts = new WrittenCasts(query);
-        for (JsonNode node : Nodes.all(session.syntaxTree(query, line))) {
-            if (Nodes.text(node, "class").equals("CAST") && chosen.test(node)) {
-                WholeText.of(Nodes.text(node.path("type_expr"), "type_name"))
-                        .ifPresent(whole -> casts.tokenOf(node).ifPresent(token -> casts.guard(node, token, whole)));
-            }
-        }
-        return casts.before.isEmpty() ? query : casts.text();
-    }
-
     /**
      * Refuses a constant that an implicit cast would read in part.
      *
@@ -99,7 +117,7 @@ final class WrittenCasts {
         return allGuarded;
     }
 
-    private static boolean readsText(JsonNode cast) {
+    static boolean readsText(JsonNode cast) {
         try {
             return CastWriter.readsText(Types.of(Nodes.child(cast, 0)), Types.of(cast));
         } catch (Untranslatable _) {

@@ -39,6 +39,8 @@ class TextCastsTest {
     private static String pipeline(String query, String text) {
         return """
                 CREATE MACRO moment_of(x) AS CAST(x AS TIMESTAMP);
+                CREATE MACRO hour_of(x) AS hour(moment_of(x));
+                CREATE MACRO hour_or_null(x) AS hour(TRY_CAST(x AS TIMESTAMP));
                 CREATE VIEW t AS SELECT nothing || @ AS s, moment FROM 't/*.parquet';
                 CREATE TABLE result AS %s""".formatted(query).replace("@", "'" + text + "'");
     }
@@ -102,6 +104,16 @@ class TextCastsTest {
                 "FROM t WHERE moment BETWEEN '2027-01-01' AND @",
                 "SELECT coalesce(NULL::TIMESTAMP, @), greatest(moment, @) FROM t",
                 "FROM generate_series(@::TIMESTAMP, TIMESTAMP '2027-01-05', INTERVAL 1 DAY)",
+                "FROM generate_series(@, TIMESTAMP '2027-01-05', INTERVAL 1 DAY)",
+                "FROM range(moment_of(@), TIMESTAMP '2027-01-05', '05:00:00')",
+                "FROM unnest([@]::TIMESTAMP[])",
+                "SELECT hour_of(@)",
+                "SELECT moment_of(@) + INTERVAL 1 HOUR",
+                "SELECT @ AS s, hour(s::TIMESTAMP)",
+                "SELECT abs(date_diff('hour', TIMESTAMP '2027-01-04', @))",
+                "SELECT hour(CASE WHEN false THEN TIMESTAMP '2027-01-04' ELSE @ END)",
+                "SELECT hour(({'a': @}::STRUCT(a TIMESTAMP)).a)",
+                "SELECT hour(from_json(to_json([@]), '[\"TIMESTAMP\"]')[1])",
                 "SELECT s::TIMESTAMP, moment::DATE FROM t LIMIT 100 PERCENT",
                 "FROM t WHERE moment >= @ LIMIT 100 PERCENT"
             })
@@ -140,6 +152,32 @@ class TextCastsTest {
                         pipeline("SELECT hour(TRY_CAST(@ AS TIMESTAMP)), moment::DATE FROM t", AFTERNOON),
                         InProcess.OPTIONS)))
                 .containsExactly("null,2027-01-04");
+    }
+
+    @Test
+    void aConstantAttemptInAMacroGivesNull() {
+        assertThat(rows(engine.check(pipeline("SELECT hour_or_null(@), 1", AFTERNOON), InProcess.OPTIONS)))
+                .containsExactly("null,1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"hour(#::TIMESTAMP)", "hour_of(#)"})
+    void aComputedConstantFails(String call) {
+        String query = "SELECT " + call.replace("#", "strftime(TIMESTAMP @, '%Y-%m-%d %I:%M:%S %p')");
+        assertThatThrownBy(() -> engine.run(pipeline(query, CLEAN), InProcess.OPTIONS))
+                .hasMessageContainingAll("not wholly", AFTERNOON);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT hour(strptime(@, '%Y-%m-%d %I:%M:%S %p')), hour_of(replace(@, ' PM', '')), year(left(@, 10)::DATE)",
+                "FROM range(strptime(@, '%Y-%m-%d %I:%M:%S %p'), '2027-01-04 18:00:00', '01:00:00')",
+                "FROM range('2027-01-04 15:00:00+02', TIMESTAMPTZ '2027-01-04 18:00:00+02', INTERVAL 1 HOUR)",
+                "SELECT hour(greatest(TIME '03:00', '04:15:00')), '[03:15:00, 04:00:00]'::TIME[]"
+            })
+    void aConstantThatIsReadWholePasses(String query) {
+        engine.check(pipeline(query, AFTERNOON), InProcess.OPTIONS);
     }
 
     @Test
