@@ -61,6 +61,12 @@ A wrong guess: that every cast is in the plan. DuckDB computes the constant argu
 as in `hour(TIMESTAMP '...')`, so a statement with a doubtful string is bound again with guards in its text. The same
 folding loses the sign of a NaN, and not only in table functions, as was thought; such a statement now runs whole.
 
+A second wrong guess: that guards in the statement were enough. Of 55 probes, 32 still dropped a word: casts in macros,
+implicit and nested casts inside an argument, table functions, and computed texts. `FoldedCasts` uses the fact that DuckDB
+cannot fold a cast that fails. It binds once with guards in the macros too, and keeps that plan only if a constant trips
+one, since a guard repeats its operand five times. It binds once more with each doubtful string spoilt, which leaves the
+implicit casts of them in the plan, with their types.
+
 The reference guards explicit casts to a plain date or time, and refuses doubtful constants. It is still DuckDB's in an
 implicit cast of a column, and inside a list or struct, where the engine fails and it does not.
 

@@ -49,7 +49,11 @@ record Dataset(List<Table> tables) {
                     Family.INSTANT,
                     List.of("TIMESTAMPTZ"),
                     "2027-01-04 00:00:00+00|2027-01-04 02:00:00+02|2027-01-03 23:00:00-08|2027-03-14 09:30:00+00"),
-            new Domain(Family.INTERVAL, List.of("INTERVAL"), "1 day|24 hours|30 days|1 month|0 seconds|90 minutes"),
+            // The last two equal no other, so the judge holds them to their form.
+            new Domain(
+                    Family.INTERVAL,
+                    List.of("INTERVAL"),
+                    "1 day|24 hours|30 days|1 month|0 seconds|90 minutes|2 months|48 hours"),
             new Domain(Family.BOOLEAN, List.of("BOOLEAN"), "true|false"),
             new Domain(
                     Family.UUID,
