@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.gate.GateMessage;
 import reckon.local.Installation;
 import reckon.local.Layout;
 import reckon.net.Address;
@@ -49,6 +50,7 @@ import reckon.peers.RoleTrust;
 import reckon.protocol.Message;
 import reckon.protocol.Report;
 import reckon.protocol.WorkerInfo;
+import reckon.site.SiteMessage;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -173,7 +175,7 @@ class RealMachinesTest {
             ports.subList(0, FOUNDERS.size())
                     .forEach(port ->
                             faulty.transport.send(FROM_OUTSIDE + ":" + (port + 1), new Message.Probe(self, false)));
-            Message.Invite invite = faulty.next(Message.Invite.class);
+            Message.Invite invite = faulty.next(GateMessage.Welcome.class).invite();
             String leader = FROM_OUTSIDE + ":" + Address.parse(invite.leader()).port();
             var inventory = new Report.Inventory(new WorkerInfo("faulty", "m", self, 1, 1, 1 << 30, 1, ""), List.of());
             faulty.transport.send(leader, new Message.FromWorker(self, invite.term(), invite.session(), 0, inventory));
@@ -289,8 +291,11 @@ class RealMachinesTest {
     /** Has a worker's certificate, and sends what the test says. */
     private static final class MadeUpWorker implements Receiver, AutoCloseable {
         private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
-        final Transport transport =
-                new Transport(new Address("127.0.0.1", 0), identity(Role.WORKER), List.of(Message.class), this);
+        final Transport transport = new Transport(
+                new Address("127.0.0.1", 0),
+                identity(Role.WORKER),
+                List.of(Message.class, SiteMessage.class, GateMessage.class),
+                this);
 
         MadeUpWorker() throws IOException {
             transport.start();
