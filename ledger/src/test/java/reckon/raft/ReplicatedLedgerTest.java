@@ -72,13 +72,14 @@ class ReplicatedLedgerTest {
                             .<byte[]>read(view ->
                                     view.execution(largeId).orElseThrow().plan()))
                     .isEqualTo(plan);
-            cluster.commit(new Command.Cancel("large"));
+            long term = cluster.terms.get(cluster.leaderId());
+            cluster.commit(new Command.Publish(largeId, term, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
+            cluster.commit(new Command.MarkPublished(largeId, null));
             Reply admitted = cluster.commit(new Command.Admit("night", "a", true, false, 0, 0, new byte[1]));
             String runId = ((Reply.Admitted) admitted).run().id();
             List<OutputFile> files = IntStream.range(0, 50_000)
                     .mapToObj(i -> new OutputFile("lines", "/staged/" + runId + "/" + i + ".parquet", i, i))
                     .toList();
-            long term = cluster.terms.get(cluster.leaderId());
             cluster.commit(new Command.Publish(
                     runId, term, 0, new TreeMap<>(), new TreeMap<>(Map.of("INV", 41L)), files, "{}"));
 

@@ -63,9 +63,11 @@ class SnappyTest {
             Optional<byte[]> expected = plainly(stored, length);
             if (expected.isPresent()) {
                 assertThat(ours(stored, length, way)).isEqualTo(expected.get());
+                assertThat(asPage(stored, length, way)).isEqualTo(expected.get());
             } else {
                 assertThatThrownBy(() -> ours(stored, length, way))
                         .isInstanceOfAny(MalformedParquetException.class, IndexOutOfBoundsException.class);
+                assertThatThrownBy(() -> asPage(stored, length, way)).isInstanceOf(MalformedParquetException.class);
                 refused++;
             }
         }
@@ -149,6 +151,12 @@ class SnappyTest {
         SnappyJavaCompressor compressor = new SnappyJavaCompressor();
         byte[] stored = new byte[compressor.maxCompressedLength(plain.length)];
         return Arrays.copyOf(stored, compressor.compress(plain, 0, plain.length, stored, 0, stored.length));
+    }
+
+    private static byte[] asPage(byte[] stored, int length, Way way) {
+        byte[] target = new byte[length];
+        Codecs.decompress(1, new ByteCursor(stored, 0, stored.length), target, 0, length, way == Way.NUMBERS);
+        return target;
     }
 
     /** Bytes lie around the input and the output, as in a page, and the room after the output varies. */
