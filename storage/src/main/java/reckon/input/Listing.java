@@ -39,6 +39,9 @@ final class Listing {
 
     private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
 
+    /** What browsers and file managers add to a name that is taken. */
+    private static final Pattern COPY = Pattern.compile("(?i)( ?\\(\\d+\\)|( -)? (copy|kopie))(?=\\.[^/]+\\z)");
+
     static final String UP = "../";
 
     private final Glob glob;
@@ -92,15 +95,21 @@ final class Listing {
                             + " file. Move it away, start its name with _, or choose files with a glob such as '"
                             + glob.explicit() + "'.");
         }
-        refuseUnpackedCopies();
+        refuseCopies();
         return found;
     }
 
-    /** Packing or unpacking a file often leaves both forms, and each row would count twice. */
-    private void refuseUnpackedCopies() {
+    /** Packing, unpacking or downloading a file again leaves it twice, and each row would count twice. */
+    private void refuseCopies() {
         Map<String, String> byPlainName = new HashMap<>();
-        for (String path : found.keySet()) {
+        for (Store.Entry entry : found.values()) {
+            String path = entry.path();
             String other = byPlainName.put(COMPRESSED.matcher(path).replaceFirst(""), path);
+            String original = COPY.matcher(path).replaceFirst("");
+            Store.Entry first = original.equals(path) ? null : found.get(original);
+            if (first != null && first.bytes() == entry.bytes()) {
+                other = original;
+            }
             if (other != null) {
                 throw new ReckonException(
                         DATA,

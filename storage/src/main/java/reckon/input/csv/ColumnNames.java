@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.input.Layout;
@@ -25,6 +26,8 @@ import reckon.sql.Sql;
  * so reads a file with another order into the wrong columns. Here a header always decides.
  */
 final class ColumnNames {
+    private static final Pattern INVISIBLE_ENDS = Pattern.compile("^[\\h\\p{Cf}]++|(?<![\\h\\p{Cf}])[\\h\\p{Cf}]++$");
+
     private final boolean complete;
     private final List<String> given = new ArrayList<>();
     private final Map<String, Type> typesByKey = new HashMap<>();
@@ -134,7 +137,7 @@ final class ColumnNames {
     }
 
     private String clean(String field) {
-        String name = field.strip();
+        String name = INVISIBLE_ENDS.matcher(field).replaceAll("").strip();
         if (!normalizes || name.isEmpty()) {
             return name;
         }

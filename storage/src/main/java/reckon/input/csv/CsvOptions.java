@@ -17,6 +17,7 @@ import reckon.plan.Type;
  * The options of read_csv, evaluated once.
  *
  * @param delimiters those among which each file chooses
+ * @param namesPoint whether the pipeline says what a point in a number means
  * @param candidates the types that may be detected, in the order of preference
  * @param sampleRows how many records of a file show its types
  */
@@ -27,6 +28,7 @@ public record CsvOptions(
         int skip,
         ColumnNames names,
         Spelling spelling,
+        boolean namesPoint,
         List<Type> candidates,
         int sampleRows,
         CsvDialect.Rules rules) {
@@ -65,6 +67,7 @@ public record CsvOptions(
                 number(given, "skip", 0),
                 new ColumnNames(given),
                 spelling(given),
+                given.has("decimal_separator") || given.has("thousands"),
                 candidates(given),
                 given.text("sample_size", "").equals("-1")
                         ? Integer.MAX_VALUE

@@ -30,6 +30,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                 HeadRecords records = new HeadRecords(head, dialect, dialect.firstRecord());
                 if (records.lines() >= ENOUGH_ROWS || head.isWhole() || bytes >= MAX_HEAD_BYTES) {
                     checkIsData(head, dialect, records);
+                    DottedThousands.check(records, dialect, options);
                     boolean cut = file.isPlain() && dialect.canBeCut();
                     return new CsvOutline(
                             withDayOrders(dialect, records),

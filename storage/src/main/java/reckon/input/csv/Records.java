@@ -23,7 +23,7 @@ final class Records {
     private final Splitter splitter;
     private final Field field;
     private final int columns;
-    private final byte[] header;
+    private final RepeatedHeader header;
     private final byte[][] nullTexts;
     private final int longestNull;
     private int rows;
@@ -36,7 +36,7 @@ final class Records {
         splitter = new Splitter(dialect.syntax());
         field = new Field(dialect.syntax());
         columns = dialect.columns().size();
-        header = withoutLineBreak(dialect.header()).getBytes(UTF_8);
+        header = new RepeatedHeader(dialect);
         nullTexts = dialect.rules().nulls().stream()
                 .map(word -> word.getBytes(UTF_8))
                 .toArray(byte[][]::new);
@@ -69,6 +69,10 @@ final class Records {
         field.text = bytes;
         for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
+            // Files that were joined end to end may each have brought a byte-order mark.
+            if (bytes[from] < 0 && from + CsvFile.MARK_BYTES < text.filled && CsvFile.isMarked(bytes, from)) {
+                from += CsvFile.MARK_BYTES;
+            }
             int mark = rows * (columns + 1);
             int next = splitter.split(bytes, from, text.filled, text.isLast(), mark);
             if (next == Splitter.INCOMPLETE) {
@@ -85,7 +89,7 @@ final class Records {
                 continue;
             }
             work += columns + 1;
-            fault = fault == null ? faultOfFields(bytes, from, mark) : fault;
+            fault = fault == null ? faultOfFields(from, mark) : fault;
             if (fault == null) {
                 rows++;
             } else {
@@ -110,7 +114,7 @@ final class Records {
         return columns > 1 || !field.quoted;
     }
 
-    private @Nullable String faultOfFields(byte[] bytes, int from, int mark) {
+    private @Nullable String faultOfFields(int from, int mark) {
         int fields = splitter.fields();
         if (fields < columns && dialect.rules().nullPadding()) {
             splitter.pad(mark, columns);
@@ -120,12 +124,8 @@ final class Records {
                     + BadRecord.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }
-        int end = splitter.end(mark + columns - 1);
-        int before = end - from - header.length;
-        // Files that were joined end to end; each may have brought its byte-order mark.
-        boolean isHeader = (before == 0 || (before == CsvFile.MARK_BYTES && CsvFile.isMarked(bytes, from)))
-                && columns > 1
-                && Arrays.equals(bytes, from + before, end, header, 0, header.length);
+        boolean isHeader = header.mayStartWith(field.at(splitter.start(mark), splitter.end(mark)))
+                && header.is(i -> field.at(splitter.start(mark + i), splitter.end(mark + i)));
         return isHeader ? "it repeats the header" : null;
     }
 

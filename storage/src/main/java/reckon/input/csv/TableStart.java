@@ -12,7 +12,8 @@ import reckon.plan.ReckonException;
 /** Decides where the table in a file starts, and whether with a header. A line that could be two things is refused. */
 final class TableStart {
     /** A number, time or truth in any spelling, and so no column's name. */
-    private static final Pattern VALUE = Pattern.compile("(?i) *([-+]?[.,]?\\d[-+\\d.,:/ TZ]*|true|false) *");
+    private static final Pattern VALUE =
+            Pattern.compile("(?i) *([-+]?\\p{Sc}?[.,]?\\d[-+\\d.,:/ TZ]*(e[-+]?\\d+|[AP]M|UTC|\\p{Sc})?|true|false) *");
 
     private static final Pattern MARKUP = Pattern.compile("\\s*(<[!?]|<\\w[^,;|\t]*>\\s*(<|$)|\\[?\\{\\s*(\"|$))");
     private static final int MAX_TITLE_LINES = 8;
@@ -123,6 +124,7 @@ final class TableStart {
                     "is a header with none of the columns " + String.join(", ", names.given())
                             + ". To name a file's columns by position, give header = false and skip = 1");
         }
+        checkNoRecordIsPassed(line, header);
         Syntax syntax = line.syntax();
         return new CsvDialect(
                 syntax.with(syntax.delimiter(), syntax.carriageReturns(), isPadded(line, header)),
@@ -131,6 +133,31 @@ final class TableStart {
                 header ? line.next() : line.start(),
                 names.columns(line.fields(), header, options.spelling()),
                 options.rules());
+    }
+
+    /** The options header and skip hold for all files, and one depot may leave out its header or its title. */
+    private void checkNoRecordIsPassed(Line first, boolean header) {
+        if (header
+                && !names.given().isEmpty()
+                && names.known(first.fields()) == 0
+                && first.fields().stream().anyMatch(TableStart::isValue)
+                && !hasWordAboveValues(first)) {
+            throw lines.failure(first, "looks like a record. If it is the header, give header = false and skip = 1");
+        }
+        if (header || options.skip() < 2 || options.header().isPresent()) {
+            return;
+        }
+        List<Line> passed = lines.below(new Line(0, lines.startOf(0), first.syntax(), List.of(), null));
+        passed.stream()
+                .dropWhile(line ->
+                        names.known(line.fields()) < Math.max(1, names.given().size()))
+                .filter(line ->
+                        line.start() < first.start() && line.fields().stream().anyMatch(TableStart::isValue))
+                .findFirst()
+                .ifPresent(record -> {
+                    throw lines.failure(
+                            record, "stands below the header, but skip passes it. Give all files the same title");
+                });
     }
 
     /** A header with spaces around a name, or a first record with one after every delimiter. */

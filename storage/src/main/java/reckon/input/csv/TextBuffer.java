@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class TextBuffer {
     private static final int BYTES = 512 << 10;
 
+    /** Windows leaves it after files that {@code copy} has joined. */
+    private static final byte END_OF_FILE = 0x1a;
+
     private final CsvFile.@Nullable Text source;
     private boolean last;
 
@@ -60,6 +63,7 @@ final class TextBuffer {
 
     private void end() {
         last = true;
+        filled -= filled > position && bytes[filled - 1] == END_OF_FILE ? 1 : 0;
         if (filled > 0 && bytes[filled - 1] != '\n') {
             bytes[filled++] = '\n';
         }

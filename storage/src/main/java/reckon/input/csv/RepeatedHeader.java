@@ -1,0 +1,61 @@
+package reckon.input.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Knows a file's header where it comes again, as in files that were joined end to end, whatever its quotes, case and order. */
+final class RepeatedHeader {
+    private final List<String> names;
+    private final List<String> sorted;
+    /** By a text's first byte, a bit for each length that a name with that start has. */
+    private final long[] lengths = new long[256];
+
+    RepeatedHeader(CsvDialect dialect) {
+        Splitter splitter = new Splitter(dialect.syntax());
+        TextBuffer line = new TextBuffer(new CsvFile.Head(dialect.header().getBytes(UTF_8), 1), 0);
+        Field field = new Field(dialect.syntax());
+        field.text = line.bytes;
+        splitter.split(line.bytes, 0, line.filled, true, 0);
+        // In a file of one column, a value may well be its name.
+        names = IntStream.range(0, splitter.fields() > 1 ? splitter.fields() : 0)
+                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
+                .toList();
+        sorted = sorted(names);
+        for (String name : names) {
+            for (String spelling : List.of(name, name.toLowerCase(Locale.ROOT), name.toUpperCase(Locale.ROOT))) {
+                byte[] bytes = spelling.getBytes(UTF_8);
+                lengths[bytes.length == 0 ? 0 : bytes[0] & 0xff] |= 1L << bytes.length;
+            }
+        }
+    }
+
+    /** It is asked of every record, and so makes no text. */
+    boolean mayStartWith(Field first) {
+        int length = first.end - first.start;
+        return (lengths[length <= 0 ? 0 : first.text[first.start] & 0xff] & (1L << length)) != 0;
+    }
+
+    /** Single letters in another order or case are likelier to be codes. */
+    boolean is(IntFunction<Field> fields) {
+        if (!IntStream.range(0, names.size()).allMatch(i -> mayStartWith(fields.apply(i)))) {
+            return false;
+        }
+        List<String> own = IntStream.range(0, names.size())
+                .mapToObj(
+                        i -> fields.apply(i).isMissing() ? "" : fields.apply(i).toString())
+                .toList();
+        return own.equals(names)
+                || (sorted(own).equals(sorted) && names.stream().anyMatch(name -> name.length() > 1));
+    }
+
+    private static List<String> sorted(List<String> texts) {
+        return texts.stream()
+                .map(text -> text.toLowerCase(Locale.ROOT))
+                .sorted()
+                .toList();
+    }
+}
