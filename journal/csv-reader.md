@@ -19,7 +19,8 @@ Say what is accepted, and refuse the rest ("Read every CSV dialect with one read
   run's zone, and intervals, UUIDs, blobs, JSON and nested values. A nested value fits if it is written back as it came.
 - **Records.** One splitter marks the fields of a window, 64 bytes at a time, and looks into none. The filters' columns are converted
   next, and the others only in the rows that pass. A faster splitter need replace only `Splitter`.
-- **The top of a file.** Each file is read by its own first 32 KiB. Only types are voted on, by up to eight files on a site.
+- **The top of a file.** Each file is read by its own first 32 KiB. Only types are voted on, by eight files and one of each dialect.
+  They are the first by a hash of the path, so each site has looked at those that it holds. With eight voters on each site, types depended on placement.
 - **Cutting.** A line break is a safe cut if it cannot be inside quotes: the next lone quote is not followed by a delimiter or line end,
   or there is none within the longest line allowed. Both neighbours find the same place without reading what came before.
 
@@ -29,11 +30,11 @@ Say what is accepted, and refuse the rest ("Read every CSV dialect with one read
 |---|---|---|
 | How do rejects reach a table? | A second source over the same files, and two statements added to the SQL. The scheduler knows nothing of them. | A side output of the scan reads once, but a source may be scanned by several stages, or stop at a limit, so its rejects would depend on the plan. Not built. |
 | Where does a record with a broken quote end? | At its line's end, and a file with `store_rejects` is not cut. | With pieces, the neighbours of a cut can disagree about a broken quote, so rejects would depend on the split size. |
-| A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So totals under a first column of text still pass. |
+| A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So under a first column of text, a label or an empty first field in the last four records only starts a second reading, and the line is refused if it is the sum of those above. |
 | Is `1.10` a code? | Only if `1.1` is in the same sample. | Every amount in cents has such zeros. |
 | `01/02/2027`? | The file's own start must show the order. | 0.2.0 lent one file's order to all with the same header. |
 | `Depot 7,,` directly above words? | Refused without a declared name. | It cannot be told from the header `id,,` above a record of words. |
-| UTF-8 without a mark, under `encoding = 'windows-1252'`? | Read as named. | It is valid in both, so a refusal would be a guess. |
+| UTF-8 without a mark, under `encoding = 'windows-1252'`? | Refused if the whole file is UTF-8 and has more than ASCII. | Reading it as named, our first choice, made a second customer `KÃ¶ln` when one depot changed its export. Real Windows-1252 is almost never UTF-8 throughout. |
 
 The JDK's gzip reader ends in silence at anything that is not another member, so Commons Compress reads gzip. The zstd reader overlooks up to
 three bytes after a frame; three zeros are appended, which makes any such rest a bad frame. Four files, cut at 1,459 lengths, were all
