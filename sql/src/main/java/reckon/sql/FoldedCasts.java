@@ -167,7 +167,10 @@ final class FoldedCasts {
     /** Where it could be cast to any of several types, as in a struct, it must do for one. */
     private static void requireWhole(String text, List<WholeText> forms) {
         for (String value : text.matches("(?s)\\s*[\\[{(\"].*") ? PUNCTUATION.split(text) : new String[] {text}) {
-            if (WholeText.isDoubtful(value) && forms.stream().noneMatch(form -> form.matches(value))) {
+            // A cast fails by itself on a text that starts with a word, so that one is for another field.
+            if (WholeText.isDoubtful(value)
+                    && !value.matches("(?s)\\s*\\p{L}.*")
+                    && forms.stream().noneMatch(form -> form.matches(value))) {
                 throw new Refusal(forms.getFirst().complaint() + value);
             }
         }

@@ -174,6 +174,7 @@ class TextCastsTest {
                 "SELECT hour(strptime(@, '%Y-%m-%d %I:%M:%S %p')), hour_of(replace(@, ' PM', '')), year(left(@, 10)::DATE)",
                 "FROM range(strptime(@, '%Y-%m-%d %I:%M:%S %p'), '2027-01-04 18:00:00', '01:00:00')",
                 "FROM range('2027-01-04 15:00:00+02', TIMESTAMPTZ '2027-01-04 18:00:00+02', INTERVAL 1 HOUR)",
+                "SELECT {'opens': '06:00', 'name': 'tariff 1-2'}::STRUCT(opens TIME, name VARCHAR)",
                 "SELECT hour(greatest(TIME '03:00', '04:15:00')), '[03:15:00, 04:00:00]'::TIME[]"
             })
     void aConstantThatIsReadWholePasses(String query) {
