@@ -46,7 +46,11 @@ final class Pins {
         }
         dialect.put(FILES, index.toString());
         options.filenameColumn().ifPresent(name -> dialect.put(FILENAME, name));
-        dialect.put(HIVE, Boolean.toString(hive));
+        // Where only some files lie in such folders, a column that one lacks is its folder's key rather than NULL.
+        boolean fillsGaps = options.unionByName()
+                && !options.has("hive_partitioning")
+                && files.stream().anyMatch(file -> file.file().path().contains("="));
+        dialect.put(HIVE, Boolean.toString(hive || fillsGaps));
         dialect.put(UNION, Boolean.toString(options.unionByName()));
         return dialect;
     }

@@ -86,6 +86,20 @@ class CsvChecksTest extends InputFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"B & C Total,1\nGrand Total,6", "B & C Ergebnis,1\nGesamtergebnis,6"})
+    void subtotalsDoNotHideTheTotal(String totals) throws Exception {
+        input.write("a.csv", "customer,kg\nAcme,5\nB & C,1\n" + totals);
+        assertFails(DATA, () -> input.scan(input.pin("a.csv")), "a.csv: line 5", "is the total");
+    }
+
+    @Test
+    void namesByPositionAreRefusedForHeadersInTwoOrders() throws Exception {
+        input.write("a.csv", "kg,eur\n1,2\n");
+        input.write("b.csv", "eur,kg\n2,1\n");
+        assertFails(DATA, () -> input.pin("*.csv", "names", "['x', 'y']"), "a.csv", "b.csv", "another order");
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 200_000})
     void utf8IsNotReadInAnotherEncoding(int rows) throws Exception {
         String text = "id,city\n" + "1,Kiel\n".repeat(rows) + "2,„Fuß“ Köln\n";

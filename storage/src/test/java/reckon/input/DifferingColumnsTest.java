@@ -59,6 +59,14 @@ class DifferingColumnsTest extends InputFixture {
     }
 
     @Test
+    void aFoldersKeyFillsAColumnThatOtherFilesStore() throws Exception {
+        input.copy("SELECT 1 AS v, 7 AS depot", "a.parquet");
+        input.copy("SELECT 2 AS v", "depot=8/b.parquet");
+        assertThat(input.scan(input.pin("**/*.parquet", "union_by_name", "true")))
+                .containsExactly("1, 7", "2, 8");
+    }
+
+    @Test
     void aLegacyListOfOneFieldStructsIsNotFlattened() throws Exception {
         try (InputStream stream = getClass().getResourceAsStream("spark-legacy-list.parquet")) {
             input.write("a.parquet", stream.readAllBytes());

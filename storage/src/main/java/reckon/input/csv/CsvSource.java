@@ -33,6 +33,11 @@ public final class CsvSource {
             return layout.fields().stream().map(Layout.Field::name).toList();
         }
 
+        /** As its header has them, whatever the pipeline calls them. */
+        List<String> ownNames() {
+            return RepeatedHeader.namesOf(dialect()).stream().map(Layout::keyOf).toList();
+        }
+
         Set<String> keys() {
             return ColumnNames.keysOf(names());
         }
@@ -84,6 +89,20 @@ public final class CsvSource {
             }
         }
         checkRelated(files, tables);
+        if (options.has("names")) {
+            checkSameOrder(files);
+        }
+    }
+
+    /** The option names goes by position. */
+    private static void checkSameOrder(List<Example> files) {
+        Map<Set<String>, Example> byNames = new HashMap<>();
+        for (Example file : files) {
+            Example first = byNames.putIfAbsent(Set.copyOf(file.ownNames()), file);
+            if (first != null && !first.ownNames().equals(file.ownNames())) {
+                throw file.failure("has the columns of " + first.path + " in another order. Leave out names");
+            }
+        }
     }
 
     /** Of two files that have no column in common, the one with fewer is the likelier stranger. */

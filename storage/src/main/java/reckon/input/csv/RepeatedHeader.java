@@ -15,15 +15,7 @@ final class RepeatedHeader {
     private final long[] lengths = new long[256];
 
     RepeatedHeader(CsvDialect dialect) {
-        Splitter splitter = new Splitter(dialect.syntax());
-        TextBuffer line = new TextBuffer(new CsvFile.Head(dialect.header().getBytes(UTF_8), 1), 0);
-        Field field = new Field(dialect.syntax());
-        field.text = line.bytes;
-        splitter.split(line.bytes, 0, line.filled, true, 0);
-        // In a file of one column, a value may well be its name.
-        names = IntStream.range(0, splitter.fields() > 1 ? splitter.fields() : 0)
-                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
-                .toList();
+        names = namesOf(dialect);
         sorted = sorted(names);
         for (String name : names) {
             for (String spelling : List.of(name, name.toLowerCase(Locale.ROOT), name.toUpperCase(Locale.ROOT))) {
@@ -31,6 +23,18 @@ final class RepeatedHeader {
                 lengths[bytes.length == 0 ? 0 : bytes[0] & 0xff] |= 1L << bytes.length;
             }
         }
+    }
+
+    static List<String> namesOf(CsvDialect dialect) {
+        Splitter splitter = new Splitter(dialect.syntax());
+        TextBuffer line = new TextBuffer(new CsvFile.Head(dialect.header().getBytes(UTF_8), 1), 0);
+        Field field = new Field(dialect.syntax());
+        field.text = line.bytes;
+        splitter.split(line.bytes, 0, line.filled, true, 0);
+        // In a file of one column, a value may well be its name.
+        return IntStream.range(0, splitter.fields() > 1 ? splitter.fields() : 0)
+                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
+                .toList();
     }
 
     /** It is asked of every record, and so makes no text. */

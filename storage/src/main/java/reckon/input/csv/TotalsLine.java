@@ -19,9 +19,9 @@ record TotalsLine(BadRecord record, boolean labelled, SortedMap<Integer, Double>
     /** How many of a file's last records may be one, since notes can follow it. */
     static final int LAST_RECORDS = 4;
 
-    private static final Pattern LABEL = Pattern.compile("(?iu)\\W*(\\p{L}+ )?(grand|sub|gesamt|zwischen|end)?"
-            + "(totals?|totale|totaal|totalt|totaux|sum|summe|summa|suma|somme|gesamt|insgesamt|all|razem|celkem|итого"
-            + "|合計|合计|总计)([ :(].*|\\W*)");
+    private static final Pattern LABEL = Pattern.compile("(?iu)(.*\\P{L})?(grand|sub|gesamt|zwischen|end)?"
+            + "(totals?|totale|totaal|totalt|totaux|sum|summe|summa|suma|somme|gesamt\\p{L}*|ergebnis"
+            + "|insgesamt|all|razem|celkem|итого|合計|合计|总计)([ :(].*|\\W*)");
 
     private static final int MAX_LABEL_CHARACTERS = 80;
 
