@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ final class IdleWarmUp {
     /** For a worker that cannot play whole runs. The others take only the first, which is quick to start. */
     private static final int KERNEL_ROUNDS = 16;
 
+    /** A smaller worker scans too little to repay the race of Snappy's decoders. */
+    private static final long LEAST_HEAP_TO_RACE = 1L << 30;
+
     private static final double QUIET_LOAD = 0.5;
     /** A cluster that was started for one run has its tasks by then. */
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(5);
@@ -42,8 +47,11 @@ final class IdleWarmUp {
     private static final Duration PATIENCE = Duration.ofHours(6);
 
     private final CountDownLatch stopped = new CountDownLatch(1);
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final AtomicLong stops = new AtomicLong();
     private final BooleanSupplier quiet;
     private final Duration firstPause;
+    private boolean isRaceOver;
 
     IdleWarmUp(BooleanSupplier quiet, Duration firstPause) {
         this.quiet = quiet;
@@ -55,9 +63,14 @@ final class IdleWarmUp {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Runnable> steps = new ArrayList<>();
-        IntStream.range(0, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
-        steps.add(1, IdleWarmUp::warmStore);
-        steps.add(2, () -> SnappyTrial.run(warmUp::isStopped));
+        Predicate<BooleanSupplier> race =
+                Runtime.getRuntime().maxMemory() < LEAST_HEAP_TO_RACE ? _ -> true : SnappyTrial::run;
+        steps.add(() -> {
+            kernel.warmUp(0);
+            warmUp.attempt(race, 0);
+        });
+        steps.add(IdleWarmUp::warmStore);
+        IntStream.range(1, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
         IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
                 .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
         IntStream.range(0, runs.fits() ? TRAFFIC_ROUNDS : 0)
@@ -73,6 +86,7 @@ final class IdleWarmUp {
                     try (runs) {
                         warmUp.run(steps);
                     }
+                    warmUp.finishInLulls(race);
                 });
         return warmUp;
     }
@@ -103,9 +117,29 @@ final class IdleWarmUp {
         }
     }
 
-    /** For good: the real run warms the rest. */
+    /** Called whenever work begins. The steps end for good, since the real run warms the rest. */
     void stop() {
+        stops.incrementAndGet();
         stopped.countDown();
+    }
+
+    void close() {
+        closed.countDown();
+        stop();
+    }
+
+    /** @param race returns false if it gave way to work */
+    private void attempt(Predicate<BooleanSupplier> race, long stopsBefore) {
+        isRaceOver = race.test(() -> stops.get() != stopsBefore);
+    }
+
+    /** No run does the race's work, so one that gave way is taken up again whenever no work has begun for a while. */
+    void finishInLulls(Predicate<BooleanSupplier> race) {
+        for (long before = stops.get(); !isRaceOver && pause(closed, firstPause); before = stops.get()) {
+            if (stops.get() == before && quiet.getAsBoolean()) {
+                attempt(race, before);
+            }
+        }
     }
 
     private boolean isStopped() {
@@ -115,7 +149,7 @@ final class IdleWarmUp {
     void run(List<Runnable> steps) {
         long startNanos = System.nanoTime();
         steps.getFirst().run();
-        if (!pause(firstPause)) {
+        if (!pause(stopped, firstPause)) {
             return;
         }
         for (Runnable step : steps.subList(1, steps.size())) {
@@ -131,7 +165,7 @@ final class IdleWarmUp {
     private boolean awaitQuiet(long deadlineNanos) {
         long mostMillis = LOOK.toMillis();
         while (System.nanoTime() - deadlineNanos < 0
-                && pause(Duration.ofMillis(ThreadLocalRandom.current().nextLong(mostMillis)))) {
+                && pause(stopped, Duration.ofMillis(ThreadLocalRandom.current().nextLong(mostMillis)))) {
             if (quiet.getAsBoolean()) {
                 return !isStopped();
             }
@@ -141,9 +175,9 @@ final class IdleWarmUp {
     }
 
     /** Returns whether to go on. */
-    private boolean pause(Duration time) {
+    private static boolean pause(CountDownLatch end, Duration time) {
         try {
-            return !stopped.await(time.toMillis(), TimeUnit.MILLISECONDS);
+            return !end.await(time.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return false;

@@ -61,7 +61,7 @@ final class KernelRunner implements TaskRunner {
 
     @Override
     public void close() {
-        warmUp.stop();
+        warmUp.close();
         played.close();
         kernel.close();
     }

@@ -21,6 +21,22 @@ class IdleWarmUpTest {
     }
 
     @Test
+    void aRaceThatGaveWayToWorkIsTakenUpAgainOnAQuietMachine() {
+        Queue<Boolean> quiet = new ArrayDeque<>(List.of(true, false, true));
+        var warmUp = new IdleWarmUp(quiet::remove, Duration.ZERO);
+        warmUp.stop();
+        warmUp.finishInLulls(stopped -> {
+            if (done.isEmpty()) {
+                warmUp.stop();
+            }
+            done.add(stopped.getAsBoolean() ? "gave way" : "over");
+            return !stopped.getAsBoolean();
+        });
+        assertThat(done).containsExactly("gave way", "over");
+        assertThat(quiet).isEmpty();
+    }
+
+    @Test
     void noStepStartsAfterTheStop() {
         var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
         warmUp.run(List.of(() -> done.add("first"), () -> done.add("second"), warmUp::stop, () -> done.add("late")));

@@ -35,22 +35,25 @@ public final class SnappyTrial {
         return won && storedBytes >= LEAST_PAGE_BYTES;
     }
 
-    /** Takes up to a quarter of a minute, mostly in pauses for the compiler. */
-    public static void run(BooleanSupplier stopped) {
+    /** Takes up to a quarter of a minute, mostly in pauses for the compiler. Returns false if it was stopped first. */
+    public static boolean run(BooleanSupplier stopped) {
         if (won || !VectorApi.load()) {
-            return;
+            return true;
         }
         byte[] stored = madeUpPage();
         byte[] page = new byte[2 * PAGE_BYTES];
-        for (int round = 0, wins = 0; round < ROUNDS && !stopped.getAsBoolean(); round++) {
+        for (int round = 0, wins = 0; round < ROUNDS && !won; round++) {
+            if (stopped.getAsBoolean()) {
+                return false;
+            }
             wins = time(stored, page, true) < time(stored, page, false) ? wins + 1 : 0;
             if (wins == WINS_IN_A_ROW) {
                 won = true;
                 LOG.info("Snappy is decoded with vectors, which proved faster in round {}", round);
-                return;
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }
+        return true;
     }
 
     private static long time(byte[] stored, byte[] page, boolean vectors) {
