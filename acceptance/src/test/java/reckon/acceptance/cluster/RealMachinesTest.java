@@ -2,10 +2,12 @@ package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static reckon.acceptance.cluster.RunningCluster.join;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -252,7 +254,9 @@ class RealMachinesTest {
         long giveUp = System.nanoTime() + PATIENCE.toNanos();
         List<String> ids;
         do {
-            assertThat(System.nanoTime() - giveUp).as("the time is not up").isNegative();
+            assertThat(System.nanoTime() - giveUp)
+                    .withFailMessage(RealMachinesTest::logs)
+                    .isNegative();
             ids = reckon("status", "--json")
                     .json()
                     .path("nodes")
@@ -261,6 +265,15 @@ class RealMachinesTest {
                     .map(node -> node.path("id").asString())
                     .toList();
         } while (!condition.test(ids));
+    }
+
+    private static String logs() {
+        StringBuilder text = new StringBuilder("The time is up.");
+        for (int node = 0; node < NODES.size(); node++) {
+            text.append("\n").append(NODES.get(node)).append("\n");
+            text.append(contentOf(folder.resolve("node-" + node + ".log").toFile(), StandardCharsets.UTF_8));
+        }
+        return text.toString();
     }
 
     private static Identity identity(Role role) {
