@@ -39,9 +39,6 @@ final class Listing {
 
     private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
 
-    /** What browsers and file managers add to a name that is taken. */
-    private static final Pattern COPY = Pattern.compile("(?i)( ?\\(\\d+\\)|( -)? (copy|kopie))(?=\\.[^/]+\\z)");
-
     static final String UP = "../";
 
     private final Glob glob;
@@ -95,21 +92,15 @@ final class Listing {
                             + " file. Move it away, start its name with _, or choose files with a glob such as '"
                             + glob.explicit() + "'.");
         }
-        refuseCopies();
+        refuseUnpackedCopies();
         return found;
     }
 
-    /** Packing, unpacking or downloading a file again leaves it twice, and each row would count twice. */
-    private void refuseCopies() {
+    /** Packing or unpacking a file often leaves both forms, and each row would count twice. */
+    private void refuseUnpackedCopies() {
         Map<String, String> byPlainName = new HashMap<>();
-        for (Store.Entry entry : found.values()) {
-            String path = entry.path();
+        for (String path : found.keySet()) {
             String other = byPlainName.put(COMPRESSED.matcher(path).replaceFirst(""), path);
-            String original = COPY.matcher(path).replaceFirst("");
-            Store.Entry first = original.equals(path) ? null : found.get(original);
-            if (first != null && first.bytes() == entry.bytes()) {
-                other = original;
-            }
             if (other != null) {
                 throw new ReckonException(
                         DATA,

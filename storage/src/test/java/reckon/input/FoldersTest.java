@@ -91,9 +91,8 @@ class FoldersTest extends InputFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aFileBesideItsCopyOrCompressedFormIsRefused(boolean bucket) throws Exception {
-        Store store = store(bucket, "a/1.csv", "a/1.csv.gz", "a/b/1.csv.gz", "c/1.csv", "c/1 (1).csv");
-        assertFails(DATA, () -> list(store, Format.CSV, "c"), "c/1.csv and c/1 (1).csv");
+    void aFileBesideItsCompressedFormIsRefused(boolean bucket) throws Exception {
+        Store store = store(bucket, "a/1.csv", "a/1.csv.gz", "a/b/1.csv.gz");
         assertFails(DATA, () -> list(store, Format.CSV, "a"), "a/1.csv and a/1.csv.gz");
         assertThat(list(store, Format.CSV, "**/*.gz")).hasSize(2);
     }
