@@ -101,8 +101,10 @@ final class Node {
         });
     }
 
+    /** Waiting for a process that has long ended would wait for whichever has its pid by now. */
     void destroy() {
         Optional.ofNullable(process)
+                .filter(Process::isAlive)
                 .ifPresent(last -> last.destroyForcibly().onExit().join());
     }
 
