@@ -260,3 +260,60 @@ sent after the cancellation had been answered. It had joined an equal request, a
 
 Left as they are: that `Cancelled`, after which the command has to be repeated; the 404 for a failed run whose key has run again, which
 the promises now state; and a deadline that passes before a numbering run is admitted, which is reported as a wait for earlier runs.
+
+## Wrong bills without a crash
+
+The harness passed 0.2.0, which billed a night twice after any late file. Its clients only ever repeated identical requests,
+and its oracle took each run alone: two runs can each equal DuckDB and together bill every shipment twice. The additions
+were written from the promises and the interface, by someone who wrote none of the engine.
+
+| Question | Choice | Why |
+|---|---|---|
+| Where the new requests go | Two more clients with a random stream of their own | Among the nights, they would have changed every seed's jobs. They also run through all episodes, so a story of ten requests meets several faults. |
+| The oracle | Each shipment and its price follow from a few numbers in the history | DuckDB would need the serial order of the runs, and only the engine could have told it that. |
+| When a refusal is right | Its message names a rival that is published in the end | With "a rival was sent", two nights could refuse each other and neither be billed. |
+| A retired run | Its client copies it first | Its rows still count. |
+| A corrected file | Same size and time, one row in the middle of 400 kB | That is what 0.2.0 could not see. |
+
+On 0.2.0, with the four stories that need no new option (seed 21, 8 nights), the checks reported 21 runs that billed shipments
+twice, and 2 keys that gave an old result for a corrected file. No earlier job's expectation had to change.
+
+### Campaigns
+
+All ran on a shared 32-core machine, at a load of 25 to 150. Rows count the clusters that passed; the two that did not are below.
+Commits marked * had the harness's next change on top.
+
+| Commit | Seeds | Nights | Stories | Published | Refused | Runs struck | Faults |
+|---|---|---|---|---|---|---|---|
+| 4883f05* | 21000, 21001 | 40 | 99 | 328 | 189 | 67 | 43 |
+| 365e51c | 21002 | 20 | 26 | 104 | 50 | 42 | 24 |
+| 5deadf2* | 21003, 21004, 22000 to 22005 | 160 | 172 | 692 | 362 | 270 | 149 |
+| 290c1cb | 22007 to 22009 | 60 | 83 | 320 | 169 | 119 | 68 |
+| 3488776 | 23000 to 23004 | 100 | 133 | 507 | 263 | 181 | 104 |
+| cf4d924 | 23005 to 23009 | 100 | 91 | 395 | 202 | 176 | 99 |
+| f5cd793 | 23010 to 23013 | 80 | 96 | 380 | 190 | 145 | 81 |
+
+No shipment was billed twice or never, and no row or number was wrong. Two runs failed other than by `cancel` or a refusal, both
+naming an input file with no live machine. Every night was published at most 16.4 s after its faults had ended.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Seed 21003 on 365e51c left a file in scratch or staging, against promise 6. Its rows were not checked. | Probably a draft of a logbook entry: a leader killed while it wrote one left it for good. The trial's data was gone and three repeats passed, but a kill at that moment showed it at once. | Drafts are swept (b7cf0a0), and the same kill leaves nothing. The harness now names what is left. |
+| Seed 21004 on 365e51c: "a failed run goes on" | The test. Status now lists submissions that have no id yet, and the check took them for one run. | e90e82b, with a planted fault for that check |
+| The harness hung after seed 23004 had passed | The test. It waited a second time for nodes that had ended, presumably for another process with the same pid. | It waits only for live ones. |
+
+I first suspected the warm-up for the leftover, since every node logged that it had failed. That was a fault of its own (115b201), and no
+check reads the logs.
+
+### By hand
+
+| Tried | Result |
+|---|---|
+| Some 120 variations of resent nights, repeated keys, `published/` paths, `--replaces`, `retire` and checks | Three kinds were wrong and are mended: the next night of one growing folder was refused, `2027-1-3` after `2027-01-03` billed twice (both f1cc079), and `--replaces` took a run of any pipeline (c64f113). |
+| Staging deleted at random around the commits of 240 overlapping numbered nights | 203 executions were repeated, and 2,415 rows had the numbers 1 to 2,415. |
+| The same while leaders were killed and paused | One run of about 150 was published with a file missing, since the deletion also reached the folder that was being renamed. Every later night was refused, naming the file. |
+| The settlement on clusters of 0.2.0, one local and one with an S3 warehouse, upgraded by the changelog | Keys, series and `published/` went on. An old night was refused when moved, commented or sent with a late file. With a file missing it was billed again; since b03e096 the local one refuses that too. |
+
+Still wrong or open: after its table is renamed or its path narrowed, a pipeline that leaves out what is billed bills a half-overlapping night
+twice. A night picked by `max(day)` from a growing folder is refused the next day. A deposed leader can log that `coordinator recover` is needed.
+Random faults do not meet `void`, `recover` or a lost staging folder; only directed tests do.
