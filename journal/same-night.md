@@ -38,6 +38,10 @@ and 128 are kept. In 2,000 simulated pairs, a first run with a hundredth of the 
 99.8% of the time (2% before), and one with a thousandth 33%. A task reports 16 hashes plus three times its share, with the limit up
 to which it is complete.
 
+A later run with a hundredth of the rows has about one of the 128, which proves nothing. But the earlier run's record of its input lists every
+file. So a run of the same SQL and variables that is at least 16 times smaller is refused if most of its rows are in files with a size and
+fingerprint from that record. With other SQL it may pick other rows of those files, and rewritten files leave no evidence.
+
 ## Where it is judged
 
 Series names are computed, and so are the samples, so the rule is in the commit. Numbering runs commit in turn, which settles
@@ -48,12 +52,15 @@ the series would still be unknown.
 To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other.
 `LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering. A test of tonight's amount *plus* a
 balance is no such filter. A test of their difference is, since that is how a pipeline bills only what has changed.
+That leaves a hole: `amount - credit > 0` and `amount - billed > 0` are the same plan, and so is `amount > credit`. Both read back a column
+that they wrote, and both give other rows at a second run. Only the column's meaning differs, so the manual states the rule.
 
 The exemption holds only against runs that those paths show. At first it held against all, and a table renamed in both places
 billed everything again. Replaced and retired runs stay exempt, since an operator took them out. So do all runs before one that
 was given `--again`, or a growing folder would need that every night. Without numbers there is no series to go by. A shared table
-alone would refuse `trial-*` beside `live-*`, so the earlier run's path must also match the new key. A pipeline without numbers whose
-only table is renamed cannot be told from a second pipeline, and runs.
+alone would refuse `trial-*` beside `live-*`, so the earlier run's path must also match the new key. If its only table is renamed,
+it is known by its SQL with the tables' names taken out. A rename together with another edit is exactly what a second pipeline over the
+same input looks like, and runs.
 
 ## What was wrong at first
 
@@ -72,8 +79,11 @@ only table is renamed cannot be told from a second pipeline, and runs.
 
 New rates beside the same events look like new events beside the same customers. The join tells them apart: a reference table has
 each key once, keeps its keys, and the smaller source asks for at most half of them. The planner's sample cannot show that keys are
-unique, since a stretch of events can go through the customers in turn. So the pass over whole rows also samples the keys, and a table
-too large for that pass stays open. Repeats in the planner's sample are certain, and they suffice for a published table: if the input
+unique, since a stretch of events can go through the customers in turn. So the pass over whole rows also samples the keys. A large table
+gets that pass only if it is likely to be one: the right side of a left join, or without a repeated key in the planner's sample. The
+settlement's events are neither. The limit of 64 million rows or 1 GiB bounds the cost of a wrong guess. The settlement's customers have up to
+three versions each, which look like a customer's few events. So up to four rows a key count only if the pipeline reads a variable, and the
+smaller source has at most half as many *rows* as there are keys. Repeats in the planner's sample are certain, and they suffice for a published table: if the input
 asks it for a key many times, the run is no roll-up.
 
 A large source that is rewritten and then read by other columns leaves only its count of rows. An equal count is refused.
@@ -121,4 +131,17 @@ The warehouse still has their rows. At the commit `FormerTables` compares those 
 from numbers, for up to 16 runs and tables of up to 64 MiB. Equal rows alone would refuse every night of fixed fees. So most of the input
 must also be older than that run, or the table must list the input's rows while no variable is read. On a settlement of 300,000 events
 that 0.2.0 had published, this refused a renamed file, a missing file and an added statement, also after `recover`, and let the next night
-through. It missed the night once all files had new times and one was gone. New rates, which change every row, are missed too.
+through. It missed the night once all files had new times and one was gone, and after new rates, which change every row.
+
+"The same series and variables" would be the plain rule, but 0.2.0 stored its variables only inside the digest. A date in the key is no
+substitute: it may be the day of the run, which is the next night's variable. Two more comparisons were added instead.
+
+- If the largest table has many times within two days, it lists events. They are compared by time and by the column with the most values, whatever
+  the amounts and the files' times. Events from after a run are not compared with it, so later nights do not read its tables.
+  Other events also overrule equal invoices, if a variable is read: a generated next night with the same seed had been refused for those.
+  The price is that a night of 0.2.0 whose times were all corrected runs again.
+- If the largest source is all older than the run, another is newer, and the count of rows is equal, every table is compared without its
+  fractional columns. A backlog night with exactly that count, the same customers and new rates is refused wrongly, and needs `--again`.
+
+A pipeline that publishes only sums stays open once its files have new times: equal sums are also the next night of fixed fees. So does a night whose
+tables are all over 64 MiB, which the leader would have to download at each commit.

@@ -64,7 +64,7 @@ final class Twins {
             if (earlier == null && rival.digest().equals(night.formerDigest()) && !takesUpReplacedRows(run.profile())) {
                 return Optional.of(new Refused(
                         Reason.ALREADY_BILLED,
-                        "This night is already billed: key '%s' drew from the same series, and published mostly the same rows."
+                        "This night is already billed: key '%s' drew from the same series, over mostly the same rows."
                                         .formatted(rival.key())
                                 + WAYS_ON.formatted(rival.key())));
             }
@@ -83,7 +83,7 @@ final class Twins {
                     .findFirst()
                     .map("drew from the series '%s'"::formatted)
                     .or(() -> tableOfSamePipeline(run, rival).map("wrote the table %s"::formatted));
-            if (deed.isPresent() && night.repeats(earlier)) {
+            if (deed.isPresent() && (night.repeats(earlier) || rival.digest().equals(night.formerDigest()))) {
                 return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), deed.get())));
             }
         }
@@ -103,15 +103,17 @@ final class Twins {
                         || published.replacementOf(rival.key()).isPresent());
     }
 
-    /** Without a series, a pipeline is known by a table, and by the keys among which it looks for its earlier runs. */
+    /** Without a series, a pipeline is known by a table or its SQL, and by the keys among which it looks for its earlier runs. */
     private static Optional<String> tableOfSamePipeline(Run run, Run rival) {
-        boolean looksForIt = Objects.requireNonNull(rival.profile().night()).leavesOut().stream()
+        Night earlier = Objects.requireNonNull(rival.profile().night());
+        boolean sameSql = earlier.selectsAs(Objects.requireNonNull(run.profile().night()));
+        boolean looksForIt = earlier.leavesOut().stream()
                 .map(PublishedPath::new)
                 .anyMatch(path -> path.matchesKey(run.key()) && path.matchesKey(rival.key()));
-        return run.profile().tables().stream()
+        return rival.profile().tables().stream()
                 .filter(table -> !run.drawsNumbers()
                         && looksForIt
-                        && rival.profile().tables().contains(table))
+                        && (sameSql || run.profile().tables().contains(table)))
                 .findFirst();
     }
 

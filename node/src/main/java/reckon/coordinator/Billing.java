@@ -44,6 +44,8 @@ final class Billing {
     private static final long SMALL_BYTES = 64 << 20;
 
     private static final long SMALL_ROWS = 4_000_000;
+    /** A likely reference table is worth that pass up to so many times those sizes. */
+    private static final int REFERENCE_FACTOR = 16;
     /** With so many possible values for each row, two nights share at most a quarter of their rows by chance. */
     private static final double VALUES_PER_ROW = 4;
 
@@ -153,7 +155,7 @@ final class Billing {
                 leavesOut,
                 values,
                 hashOf(List.of(
-                        Wording.tokens(request.sql()),
+                        Wording.tokens(drawsNumbers() ? request.sql() : withoutTableNames()),
                         values,
                         Wording.readsClock(request.sql())
                                 ? LocalDate.ofInstant(now, ZoneOffset.UTC) + request.timeZone()
@@ -161,6 +163,17 @@ final class Billing {
                 rollsUp ? hashOf(othersFiles()) : "",
                 List.copyOf(sampled),
                 "");
+    }
+
+    /** Only where a name is sure to mean the table: a column or a text of that name can be what two pipelines differ in. */
+    private String withoutTableNames() {
+        String sql = request.sql();
+        for (StagePlan.Table table : planned.plan().tables()) {
+            String name = Pattern.quote(table.name());
+            sql = sql.replaceAll("(?i)\\b(TABLE|FROM|JOIN)\\s+(\"" + name + "\"|" + name + "\\b)", "$1 _")
+                    .replaceAll("('published/[^']*/)" + name + "(?=[/'])", "$1_");
+        }
+        return sql;
     }
 
     static String hashOf(Object value) {
@@ -175,14 +188,15 @@ final class Billing {
 
     private void sample(int index, Source read, Planning planning) {
         Source source = sources.get(index);
-        boolean small = source.rows() <= SMALL_ROWS
-                && source.files().stream().mapToLong(PinnedFile::bytes).sum() <= SMALL_BYTES;
-        // Otherwise nothing could tell the next night from this one.
-        boolean whole =
-                small || (variables.isEmpty() && sampled.isEmpty() && readsRepeatingRows(index, read, planning));
-        Optional<Lookup> lookup = whole && sampled.isEmpty()
+        boolean small = isWithin(1, source);
+        Optional<Lookup> lookup = sampled.isEmpty() && isWithin(REFERENCE_FACTOR, source)
                 ? Lookup.into(index, planning.pipeline(), planning.statistics())
                 : Optional.empty();
+        // Otherwise nothing could tell the next night from this one.
+        boolean whole = small
+                || lookup.filter(Lookup::likely).isPresent()
+                || (variables.isEmpty() && sampled.isEmpty() && readsRepeatingRows(index, read, planning));
+        lookup = lookup.filter(_ -> whole);
         sources.set(
                 index,
                 RowSampler.ask(
@@ -205,6 +219,11 @@ final class Billing {
                 lookup.map(Lookup::by).orElse(null),
                 small ? null : RowSampler.filesOf(source),
                 RowSample.NONE));
+    }
+
+    private static boolean isWithin(int factor, Source source) {
+        return source.rows() <= factor * SMALL_ROWS
+                && source.files().stream().mapToLong(PinnedFile::bytes).sum() <= factor * SMALL_BYTES;
     }
 
     /** Whether the columns that are read have too few values to tell one row from another. */

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +21,9 @@ import reckon.api.RunStatus;
 import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
 import reckon.ledger.Reply;
+import reckon.ledger.Run;
 import reckon.ledger.SeriesTally;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
@@ -190,15 +193,26 @@ final class Decisions implements AutoCloseable {
         if (night == null) {
             return null;
         }
-        String twin = new FormerTables(active, night, files, work.inputRows())
-                .among(majority.read(LedgerView::published), series);
-        return versions.apply(active.plan().request())
-                .keep(
-                        active,
-                        twin.isEmpty() ? night : night.billedAs(twin),
-                        reports,
-                        early,
-                        sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));
+        PublishedRuns published = majority.read(LedgerView::published);
+        List<Run> replaced = published.lineFrom(active.run().profile().replaces());
+        List<Run> rivals = published.all().reversed().stream()
+                .filter(run ->
+                        !Collections.disjoint(series, run.result().drawn().keySet()))
+                .toList();
+        InputVersions input = versions.apply(active.plan().request());
+        String twin = new FormerTables(active, night, files, work.inputRows()).among(rivals, replaced);
+        if (twin.isEmpty() && night.formerDigest().isEmpty()) {
+            twin = input.largerTwin(
+                    active,
+                    night,
+                    rivals.stream().filter(run -> !replaced.contains(run)).toList());
+        }
+        return input.keep(
+                active,
+                twin.isEmpty() ? night : night.billedAs(twin),
+                reports,
+                early,
+                sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));
     }
 
     /** All the work is done, so it is worth waiting for a store or a machine that is away. */

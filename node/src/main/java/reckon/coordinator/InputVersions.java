@@ -20,6 +20,8 @@ import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 record InputVersions(Records records, InputFiles input) {
+    private static final int MOST_LARGER_RUNS = 16;
+
     /**
      * Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned.
      *
@@ -50,6 +52,29 @@ record InputVersions(Records records, InputFiles input) {
             records.create(name, bytes);
         }
         return sampled;
+    }
+
+    /**
+     * The digest of a far larger run that had most of this one's files, under whatever names, or empty.
+     *
+     * @param rivals the latest first
+     */
+    String largerTwin(ActiveRun active, Night night, List<Run> rivals) {
+        int compared = 0;
+        for (Run rival : rivals) {
+            Night earlier = rival.profile().night();
+            Optional<Night.Billed> sliver = Optional.ofNullable(earlier).flatMap(night::sliverOf);
+            if (earlier == null || sliver.isEmpty() || compared++ >= MOST_LARGER_RUNS) {
+                continue;
+            }
+            Source source = active.plan().stages().sources().get(sliver.get().source());
+            if (records.parse(earlier.input(), InputStream::readAllBytes)
+                    .filter(bytes -> InputRecord.decode(bytes).hasMostOf(source))
+                    .isPresent()) {
+                return rival.digest();
+            }
+        }
+        return "";
     }
 
     static List<Scanned> scansOf(List<TaskReport> reports) {

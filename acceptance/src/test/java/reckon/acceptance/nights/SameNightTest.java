@@ -161,6 +161,17 @@ class SameNightTest {
     }
 
     @Test
+    void soIsOneDepotsFileOfANightThatWasAThousandTimesLarger() throws IOException {
+        office.write("events/rest.parquet", events(2000, 400_000));
+        office.publish("first", BILLING);
+        office.remove("events");
+        office.write("events/again.parquet", events(0, 400));
+        office.assertBilled(BILLING);
+        office.write("events/again.parquet", events(400_000, 400_400));
+        office.publish("second", BILLING);
+    }
+
+    @Test
     void theNextNightRunsWithTheSameCustomersAndAFifthOfLastNightsEvents() {
         office.publish("first", BILLING);
         office.deliver(1600);
@@ -242,6 +253,32 @@ class SameNightTest {
     }
 
     @Test
+    void norDoTheyForMillionsOfCustomers() {
+        office.writeCustomers(4_100_000, "1.5");
+        office.publish("first", BILLING);
+        office.writeCustomers(4_100_000, "2.5");
+        office.assertBilled(BILLING);
+        office.deliver(2000);
+        office.writeCustomers(4_100_000, "3.5");
+        office.publish("second", BILLING);
+    }
+
+    @Test
+    void norForCustomersWithSeveralVersionsEach() {
+        String sql = BY_DAY.replace("read_parquet('customers.parquet')", """
+                (FROM 'customers.parquet' QUALIFY row_number() OVER (PARTITION BY customer ORDER BY version DESC) = 1)""");
+        String customers = "SELECT i // 2 AS customer, i AS version, 'E0' AS entity, %s AS rate FROM range(20000) t(i)";
+        Map<String, String> day = Map.of("day", "2027-01-04");
+        office.write("customers.parquet", customers.formatted("1.5"));
+        office.publish("first", sql, "variables", day);
+        office.write("customers.parquet", customers.formatted("2.5"));
+        office.assertBilled(sql, "variables", day);
+        office.deliver(2000);
+        office.write("customers.parquet", customers.formatted("2.5"));
+        office.publish("second", sql, "variables", day);
+    }
+
+    @Test
     void aNextNightWithOneRowForEachCustomerIsNoCorrectedReferenceTable() {
         String sql =
                 numbered("SELECT id, kwh FROM 'readings.parquet' r LEFT JOIN 'customers.parquet' c ON id = customer");
@@ -314,6 +351,16 @@ class SameNightTest {
         office.write("events/late.parquet", events(2000, 2001));
         assertThat(RunningCluster.table(office.publish("sequel", narrowed), "billed"))
                 .hasSize(1);
+    }
+
+    @Test
+    void oneWithoutNumbersWhoseOnlyTableIsRenamedIsRefusedButAnotherPipelineRuns() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)")
+                .replace("next_number('$own', ", "(");
+        office.publish("first", sql);
+        String renamed = sql.replace("billed", "charged");
+        assertThat(office.refusal("second", renamed)).contains(office.key("first"), "former name");
+        office.publish("second", renamed.replace("SELECT id FROM", "SELECT id, note FROM"));
     }
 
     @Test

@@ -1,9 +1,11 @@
 package reckon.plan.night;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.plan.Source;
@@ -43,6 +45,18 @@ public record InputRecord(String root, List<File> files) {
                 .flatMap(source -> source.files().stream())
                 .forEach(file -> files.putIfAbsent(file.path(), file));
         return files;
+    }
+
+    /** Whether most of its rows are in files with the size and fingerprint of one of these. */
+    public boolean hasMostOf(Source source) {
+        Set<String> known = files.stream()
+                .map(file -> file.bytes() + " " + file.fingerprint())
+                .collect(toSet());
+        long rows = source.files().stream()
+                .filter(file -> known.contains(file.bytes() + " " + file.fingerprint()))
+                .mapToLong(Source.PinnedFile::rows)
+                .sum();
+        return 2 * rows > source.rows();
     }
 
     public byte[] encode() {

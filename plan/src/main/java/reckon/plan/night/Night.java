@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request a hash of what a repeated key must repeat: SQL, variables, and the input's paths and sizes
  * @param identity a hash that is equal only for runs that are sure to bill the same, so that none has to be run to tell
- * @param formerDigest the digest under which a run of stored format 1 billed this night, or empty
+ * @param formerDigest the digest of a run that billed this night though no sample shows it, or empty
  * @param mayOverlap whether it is told to bill again
  * @param leavesOut the paths under {@code published/} whose rows it does not bill again
  * @param variables a hash of the value of each one that the pipeline reads
@@ -34,6 +34,9 @@ public record Night(
         String covers,
         List<Billed> sources,
         String input) {
+    /** Of a source that is so many times smaller than an earlier one, eight rows are expected in that one's sample. */
+    private static final int SLIVER = RowSample.KEPT_HASHES / 8;
+
     public Night {
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
     }
@@ -158,10 +161,33 @@ public record Night(
     /** New rates for the same customers, beside the same events. The next night's events have other keys, or each many times. */
     private boolean correctsReferenceTableOf(Night earlier) {
         Billed largest = sources.getFirst();
-        return largest.sample().listsTheKeysOf(earlier.sources.getFirst().sample())
-                && sources.stream()
-                        .filter(billed -> Objects.equals(largest.lookedUpBy(), billed.source()))
-                        .anyMatch(earlier::hasRowsOf);
+        // Versions of a key look like a customer's few events, so they count only where the variables agree as well.
+        return sources.stream()
+                .filter(billed -> Objects.equals(largest.lookedUpBy(), billed.source()))
+                .filter(earlier::hasRowsOf)
+                .anyMatch(asking -> largest.sample()
+                        .listsTheKeysOf(
+                                earlier.sources.getFirst().sample(),
+                                variables.isEmpty() || asking.rows() == null
+                                        ? Double.POSITIVE_INFINITY
+                                        : asking.rows()));
+    }
+
+    /** Its source of the earlier one's largest kind, if the same SQL and variables now meet too few rows for samples to tell. */
+    public Optional<Billed> sliverOf(Night earlier) {
+        if (!selection.equals(earlier.selection) || !covers.equals(earlier.covers) || earlier.sources.isEmpty()) {
+            return Optional.empty();
+        }
+        Billed largest = earlier.sources.getFirst();
+        return sources.stream()
+                .filter(largest::isKindOf)
+                .findFirst()
+                .filter(own -> own.rows() != null && largest.rows() != null && SLIVER * own.rows() <= largest.rows());
+    }
+
+    /** Whether the two have the same SQL and variables. Without numbers, the names of their tables may differ. */
+    public boolean selectsAs(Night other) {
+        return selection.equals(other.selection);
     }
 
     private boolean hasRowsOf(Billed other) {

@@ -38,6 +38,9 @@ public record RowSample(
 
     public static final int COLUMN_HASHES = 64;
 
+    /** A reference table that keeps its history has up to four versions of each key. */
+    public static final double LEAST_KEYS_PER_VERSION = 0.25;
+
     /** A column with fewer values, such as a status, is the same every night. */
     private static final int LEAST_VALUES = 16;
     /** Between the keys for each row of a reference table, 1, and the most that events have beside one, 0.5. */
@@ -61,12 +64,18 @@ public record RowSample(
                 keys == null ? null : keys.cutTo(KEPT_HASHES));
     }
 
-    /** Whether it has one row for each key, and mostly the other's keys, whatever their rows say. */
-    boolean listsTheKeysOf(RowSample other) {
+    /**
+     * Whether it has one row for each key, and mostly the other's keys, whatever their rows say.
+     *
+     * @param askingRows if it has twice as many keys as this, each may have several versions
+     */
+    boolean listsTheKeysOf(RowSample other, double askingRows) {
         return whole != null
                 && keys != null
                 && other.keys != null
-                && keys.estimate() >= LEAST_KEYS_PER_ROW * whole.estimate()
+                && keys.estimate()
+                        >= (keys.estimate() >= 2 * askingRows ? LEAST_KEYS_PER_VERSION : LEAST_KEYS_PER_ROW)
+                                * whole.estimate()
                 && keys.overlap(other.keys).isMost();
     }
 

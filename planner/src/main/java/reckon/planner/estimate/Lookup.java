@@ -9,16 +9,18 @@ import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.plan.night.RowSample;
 import reckon.planner.Statistics;
 
 /**
  * A join in which a smaller source picks a few of a larger one's rows, as a quiet night's events do of the customers. It
- * is one only if the larger has each key once, which a sample of stretches cannot show.
+ * is one only if the larger has few rows for each key, which a sample of stretches cannot show.
  *
  * @param by the smaller source
  * @param keys fields of the larger
+ * @param likely whether the kind of join or the sample suggests that the larger is a reference table
  */
-public record Lookup(int by, List<String> keys) {
+public record Lookup(int by, List<String> keys, boolean likely) {
     public static Optional<Lookup> into(int source, Pipeline pipeline, Statistics statistics) {
         return joinsInto(source, pipeline)
                 .filter(sides -> 2
@@ -28,7 +30,8 @@ public record Lookup(int by, List<String> keys) {
                 .findFirst()
                 .map(sides -> new Lookup(
                         sides.by(),
-                        sides.asked.stream().map(key -> key.column().name()).toList()));
+                        sides.asked.stream().map(key -> key.column().name()).toList(),
+                        keysPerRow(sides.asked, statistics) >= (sides.outer ? RowSample.LEAST_KEYS_PER_VERSION : 1)));
     }
 
     /** Whether another source asks it for the same key many times, and its own sample has no key twice. */
@@ -61,8 +64,8 @@ public record Lookup(int by, List<String> keys) {
             return Stream.empty();
         }
         return switch (join.kind()) {
-            case INNER -> Stream.of(new Sides(left, right), new Sides(right, left));
-            case LEFT, SINGLE -> Stream.of(new Sides(left, right));
+            case INNER -> Stream.of(new Sides(left, right, false), new Sides(right, left, false));
+            case LEFT, SINGLE -> Stream.of(new Sides(left, right, true));
             case FULL, SEMI, ANTI, MARK -> Stream.empty();
         };
     }
@@ -77,7 +80,7 @@ public record Lookup(int by, List<String> keys) {
                 .orElse(1.0);
     }
 
-    private record Sides(List<JoinedFields.Field> asking, List<JoinedFields.Field> asked) {
+    private record Sides(List<JoinedFields.Field> asking, List<JoinedFields.Field> asked, boolean outer) {
         int by() {
             return asking.getFirst().source();
         }
