@@ -67,6 +67,7 @@ final class Records {
     private void split(int maxFields) {
         byte[] bytes = text.bytes;
         field.text = bytes;
+        splitter.forgetText();
         for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
             // Files that were joined end to end may each have brought a byte-order mark.

@@ -2,21 +2,17 @@ package reckon.input.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where the fields of a record end, and looks into none of them. */
 final class Splitter {
-    /** It looks at this many bytes at once, so the buffer must be longer than the text by as much. */
+    /** It looks at many bytes at once, so the buffer must be longer than the text by this much. */
     static final int PADDING = Long.SIZE;
 
     static final int INCOMPLETE = -1;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long ONES = 0x0101010101010101L;
+    private static final int MARKS_AT_ONCE = 12;
     private static final String ZERO_BYTE =
             "it has a byte that is no text. If the file is not damaged, give its encoding, as in encoding = 'utf-16'";
 
@@ -24,10 +20,7 @@ final class Splitter {
     private final byte[] delimiter;
     private final int quote;
     private final int comment;
-    private final long quotes;
-    private final long separators;
-    /** Whether there are comments, or the delimiter is not ASCII. Those are looked for byte by byte. */
-    private final boolean hasRareMarks;
+    private final ByteMasks masks;
     /** For each record the offset of a delimiter that would stand before it, then the offset at which each field ends. */
     private int[] marks = new int[1024];
 
@@ -39,9 +32,12 @@ final class Splitter {
         delimiter = syntax.delimiter().getBytes(UTF_8);
         quote = syntax.quote();
         comment = syntax.comment();
-        quotes = ONES * (quote & 0x7f);
-        separators = ONES * (delimiter[0] & 0x7f);
-        hasRareMarks = comment != Syntax.NONE || delimiter[0] < 0;
+        masks = new ByteMasks(delimiter[0], syntax);
+    }
+
+    /** To be called when the text that it has seen has changed. */
+    void forgetText() {
+        masks.forget();
     }
 
     /** Where the field starts that follows a mark. */
@@ -93,49 +89,55 @@ final class Splitter {
     }
 
     private int record(byte[] text, int from, int to, int firstMark) {
-        byte separator = delimiter[0];
         int width = delimiter.length;
         room(firstMark + 1)[firstMark] = from - width;
         int last = firstMark;
         int block = from;
         while (block < to) {
             int[] found = room(last + Long.SIZE + 2);
-            int nextBlock = block + Long.SIZE;
-            for (long bits = candidates(text, block, to); bits != 0; bits &= bits - 1) {
-                int at = block + Long.numberOfTrailingZeros(bits);
-                byte letter = text[at];
-                if (letter == separator && (width == 1 || (at >= found[last] + width && isDelimiter(text, at, to)))) {
-                    found[++last] = at;
-                } else if (letter == '\n' || letter == '\r' || letter == comment) {
-                    found[++last] = at;
-                    fields = last - firstMark;
-                    return letter == '\n'
-                            ? at + 1
-                            : letter == '\r' ? afterReturn(text, at, to) : nextLine(text, at, to, syntax);
-                } else if (letter == quote && afterSpaces(text, found[last] + width, at) == at) {
-                    nextBlock = afterQuoted(text, at + 1, to);
-                    break;
-                } else if (letter == 0) {
-                    return fail(ZERO_BYTE, to);
-                }
+            masks.cover(text, block);
+            long inText = to - block < ByteMasks.WIDTH ? (1L << (to - block)) - 1 : -1;
+            long starts = masks.delimiters(block) & inText;
+            long plain = width == 1 ? starts : 0;
+            long others = ((masks.others(block) & inText) | starts) & ~plain;
+            last = markAll(plain & (others - 1) & ~others, block, found, last);
+            if (others == 0) {
+                block += ByteMasks.WIDTH;
+                continue;
             }
-            block = nextBlock;
+            int at = block + Long.numberOfTrailingZeros(others);
+            byte letter = text[at];
+            block = at + 1;
+            if (letter == delimiter[0] && isDelimiter(text, at, to)) {
+                found[++last] = at;
+                block = at + width;
+            } else if (letter == '\n' || letter == '\r' || letter == comment) {
+                found[++last] = at;
+                fields = last - firstMark;
+                return letter == '\n'
+                        ? at + 1
+                        : letter == '\r' ? afterReturn(text, at, to) : nextLine(text, at, to, syntax);
+            } else if (letter == quote && afterSpaces(text, found[last] + width, at) == at) {
+                block = afterQuoted(text, at + 1, to);
+            } else if (letter == 0) {
+                return fail(ZERO_BYTE, to);
+            }
         }
         return INCOMPLETE;
     }
 
-    /** A bit for each of 64 bytes that may be a delimiter, quote, comment or control character. */
-    private long candidates(byte[] text, int from, int to) {
-        long bits = 0;
-        for (int i = 0; i < Long.SIZE; i += Long.BYTES) {
-            long word = (long) LONGS.get(text, from + i);
-            long zeros = (word - ONES * ('\r' + 1)) | ((word ^ quotes) - ONES) | ((word ^ separators) - ONES);
-            bits |= (((zeros & ~word & (ONES << 7)) * 0x0002040810204081L) >>> 56) << i;
-        }
-        for (int i = 0; hasRareMarks && i < Long.SIZE; i++) {
-            bits |= text[from + i] == comment || text[from + i] == delimiter[0] ? 1L << i : 0;
-        }
-        return to - from >= Long.SIZE ? bits : bits & ((1L << (to - from)) - 1);
+    /** Returns the last mark. It writes a few beyond, which costs less than a branch for each. */
+    private static int markAll(long mask, int block, int[] found, int last) {
+        long bits = mask;
+        int next = last + 1;
+        do {
+            for (int i = 0; i < MARKS_AT_ONCE; i++) {
+                found[next + i] = block + Long.numberOfTrailingZeros(bits);
+                bits &= bits - 1;
+            }
+            next += MARKS_AT_ONCE;
+        } while (bits != 0);
+        return last + Long.bitCount(mask);
     }
 
     private boolean isDelimiter(byte[] text, int at, int to) {
