@@ -16,6 +16,8 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     /** @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read */
     public record Found(String path, long bytes, boolean asRead) {}
 
+    private record Present(Store.Entry entry, List<FileRead> reads) {}
+
     /** The most that the site may have to read. */
     public long bytesToRead() {
         return !mayRead
@@ -29,21 +31,21 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     /** @param check throws if the root or one of these files is off limits */
     List<Found> answer(Store store, Consumer<List<Store.Entry>> check) {
         check.accept(List.of());
-        return Parallel.map(
-                        files,
-                        store.parallelism(),
-                        file -> Failures.reading(file.path(), () -> find(store, file, check)))
-                .stream()
+        List<Present> present = Parallel.map(files, store.parallelism(), file -> find(store, file)).stream()
                 .flatMap(Optional::stream)
                 .toList();
+        check.accept(present.stream().map(Present::entry).toList());
+        return Parallel.map(present, store.parallelism(), file -> compare(store, file.entry(), file.reads()));
     }
 
-    private Optional<Found> find(Store store, Wanted wanted, Consumer<List<Store.Entry>> check) {
-        return store.find(wanted.path()).map(entry -> {
-            check.accept(List.of(entry));
-            return new Found(
-                    entry.path(), entry.bytes(), wanted.reads().isEmpty() || isAsRead(store, entry, wanted.reads()));
-        });
+    private static Optional<Present> find(Store store, Wanted wanted) {
+        return Failures.reading(wanted.path(), () -> store.find(wanted.path()))
+                .map(entry -> new Present(entry, wanted.reads()));
+    }
+
+    private Found compare(Store store, Store.Entry entry, List<FileRead> reads) {
+        boolean asRead = reads.isEmpty() || Failures.reading(entry.path(), () -> isAsRead(store, entry, reads));
+        return new Found(entry.path(), entry.bytes(), asRead);
     }
 
     private boolean isAsRead(Store store, Store.Entry entry, List<FileRead> reads) {
