@@ -17,7 +17,7 @@ import reckon.plan.ReckonException;
 @Command(
         name = "reckon",
         description = "Runs batch SQL pipelines on a cluster, and publishes their tables whole or not at all.",
-        version = "Reckon 0.2.0",
+        version = "Reckon 0.3.0",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:done",
