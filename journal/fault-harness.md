@@ -292,6 +292,9 @@ Commits marked * had the harness's next change on top.
 | 3488776 | 23000 to 23004 | 100 | 133 | 507 | 263 | 181 | 104 |
 | cf4d924 | 23005 to 23009 | 100 | 91 | 395 | 202 | 176 | 99 |
 | f5cd793 | 23010 to 23013 | 80 | 96 | 380 | 190 | 145 | 81 |
+| 74a180a | 24000 to 24004 | 100 | 104 | 432 | 224 | 173 | 90 |
+| 4d24494 | 24005 to 24007 | 60 | 89 | 327 | 176 | 91 | 57 |
+| 3a6101f, release 0.3.0 | 25000 to 25004 | 100 | 140 | 529 | 277 | 199 | 98 |
 
 No shipment was billed twice or never, and no row or number was wrong. Two runs failed other than by `cancel` or a refusal, both
 naming an input file with no live machine. Every night was published at most 16.4 s after its faults had ended.
