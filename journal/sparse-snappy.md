@@ -76,8 +76,9 @@ process must not do so: no cache came of one that had.
 **Compiling.** Uncompiled, the first megabytes took a second. Getting there takes 2.6 to 3.0 CPU s, most of it for some 1,300 small methods
 of the library. Lower thresholds for our loops cut that to 1.7 s, but three of five such processes never became fast. That is more than a
 night of 60 million saves, so `SnappyTrial` never runs beside a task. As a late step of the idle warm-up, it left a worker scalar for good if a
-task came first, as one always does on a local cluster. So a worker with a heap of 1 GiB or more races as it starts, while the coordinators elect a leader, and again
-in any lull if a task interrupted it. At first a busy
+task came first, as one always does on a local cluster. So a worker with a heap of 1 GiB or more races again
+in any lull. Racing as the worker starts (45f0b2e) was taken back: on a local cluster with AVX2, a first run of 200 million events then spent 16 to 18 CPU s
+outside its tasks, against 8 to 9 before. At first a busy
 worker also ran the trial, after 8 GiB. On real one-core workers that took over 2 CPU s from a run and lengthened its slowest scan, so it was removed.
 
 **Narrow vectors.** The same source is right with 16, 32 and 64 lanes. With AVX2 it tied with the scalar loops over the five pages (0.86 to

@@ -65,11 +65,9 @@ final class IdleWarmUp {
         List<Runnable> steps = new ArrayList<>();
         Predicate<BooleanSupplier> race =
                 Runtime.getRuntime().maxMemory() < LEAST_HEAP_TO_RACE ? _ -> true : SnappyTrial::run;
-        steps.add(() -> {
-            kernel.warmUp(0);
-            warmUp.attempt(race, 0);
-        });
+        steps.add(() -> kernel.warmUp(0));
         steps.add(IdleWarmUp::warmStore);
+        steps.add(() -> warmUp.attempt(race, 0));
         IntStream.range(1, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
         IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
                 .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
