@@ -70,6 +70,10 @@ So the scan is level, and the whole job about 5% slower. The first admission cos
 Three ideas for the splitter gained nothing that could be measured: a mask of delimiters alone, reads of 64 KiB, and one test for all bytes
 up to the comma. The last gave 7%, but lost it to the branch that semicolons need.
 
+`ByteMasks` then moved the search into loops over 8 KiB that the compiler can vectorise, and delimiters are marked twelve at a time without a branch.
+The splitter alone, in MB/s of thread time on a loaded machine, two tries: 2,082 and 1,868 became 3,094 and 2,012 with AVX-512, and 1,655 and 1,360 became
+1,629 and 1,887 with AVX2. The [whole night](../docs/benchmarks.md#against-release-020) was timed with too much noise to show a gain.
+
 ## Files as people save them
 
 A depot's file was saved in 76 ways and run on a cluster, with declared and with detected types. None was misread. 45 and 43 gave the
