@@ -41,3 +41,6 @@ is up to 0.9 s shorter, and the scan longer by as much or more. In all, the runs
 - **That the dedup stage is a dedup.** Of its 2.4 s of user time, the folded part is 0.4 to 0.5. The rest is the join with the customers, expressions, partial aggregates, and cutting
   and encoding the rows that go on, all of which need the winners and so the end marks.
 - **That folds would fill idle time.** Blocks arrive evenly through the scan, when the core is busy, and by the idle tail little is left to fold.
+
+It stays because a worker with several slots, or one that waits for its disk or its network, has idle time to fold in, and input that arrives over hours needs it.
+Neither has been measured. On 200 workers the folds took 1.2 to 1.3 CPU s.
