@@ -68,5 +68,5 @@ Up to the last stage, later runs take 0.77 of 0.2.0's time, and first runs 0.75.
   ones in the three heavy stages, which no wait's removal changes. The light waits cost 0.1 to 0.3 s each.
 - **That growth with the cluster was the broadcasts.** On 16 workers the same share takes 17.5 to 18.8 s, against 32 to 34 on 200. Of that difference the store has about 9 s,
   the dedup 1.7, the scan 2 and the stages after the dedup 1.7.
-- **That a gain on 8 shared cores is one at scale.** Compiling a coordinator's code later (`d9a16d1`) was meant to help a local cluster. With 200 workers the leader's CPU
-  in later runs rose from 12 s to 15 and 17, so only local clusters do it now.
+- **That less compiling is a gain.** Compiling a coordinator's code later (`d9a16d1`) was meant to help a local cluster. With 200 workers the leader's CPU
+  in later runs rose from 12 s to 15 and 17, and a local cluster's whole run showed no gain, so it was taken back.
