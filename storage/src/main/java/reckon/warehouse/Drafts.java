@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,9 +47,13 @@ final class Drafts {
         }
     }
 
-    /** Deletes those that the sweep before saw too. */
-    synchronized void sweep() throws IOException {
-        Set<Path> found = Stream.concat(disk.list(layout.staging()).stream(), disk.list(layout.records()).stream())
+    /**
+     * Deletes those that the sweep before saw too.
+     *
+     * @param staged a listing of the staging folder
+     */
+    synchronized void sweep(List<Path> staged) throws IOException {
+        Set<Path> found = Stream.concat(staged.stream(), disk.list(layout.records()).stream())
                 .filter(file -> String.valueOf(file.getFileName()).startsWith(PREFIX) && Files.isRegularFile(file))
                 .collect(Collectors.toUnmodifiableSet());
         for (Path draft : found) {

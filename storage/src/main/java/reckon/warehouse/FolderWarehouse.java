@@ -230,12 +230,13 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public void collect(Function<String, RunFate> fateOfRunId) {
         try {
-            for (Path staged : disk.list(layout.staging())) {
+            List<Path> listing = disk.list(layout.staging());
+            for (Path staged : listing) {
                 if (fateOfRunId.apply(String.valueOf(staged.getFileName())) != RunFate.OPEN) {
                     disk.deleteTree(staged);
                 }
             }
-            drafts.sweep();
+            drafts.sweep(listing);
         } catch (IOException e) {
             throw ReckonException.of("collect the staged files of " + layout.warehouse(), e);
         }
