@@ -68,11 +68,12 @@ final class IdleWarmUp {
         steps.add(() -> kernel.warmUp(0));
         steps.add(IdleWarmUp::warmStore);
         steps.add(() -> warmUp.attempt(race, 0));
-        IntStream.range(1, runs.fits() ? 1 : KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
-        IntStream.range(0, runs.fits() ? PLAYED_ROUNDS : 0)
-                .forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
-        IntStream.range(0, runs.fits() ? TRAFFIC_ROUNDS : 0)
-                .forEach(_ -> steps.add(() -> traffic.accept(warmUp::isStopped)));
+        if (runs.fits()) {
+            IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
+            IntStream.range(0, TRAFFIC_ROUNDS).forEach(_ -> steps.add(() -> traffic.accept(warmUp::isStopped)));
+        } else {
+            IntStream.range(1, KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
+        }
         // Else the first run would stop to collect what the warm-up left.
         steps.add(System::gc);
         Thread.ofPlatform()
