@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Files that live for a moment, while a record or a probe is linked into place. A node that dies then leaves them. */
 final class Drafts {
@@ -48,16 +47,17 @@ final class Drafts {
     }
 
     /**
-     * Deletes those that the sweep before saw too.
+     * Deletes those that the sweep before saw too, each with the link that a probe makes under the draft's name.
      *
      * @param staged a listing of the staging folder
      */
     synchronized void sweep(List<Path> staged) throws IOException {
-        Set<Path> found = Stream.concat(staged.stream(), disk.list(layout.records()).stream())
+        Set<Path> found = staged.stream()
                 .filter(file -> String.valueOf(file.getFileName()).startsWith(PREFIX) && Files.isRegularFile(file))
                 .collect(Collectors.toUnmodifiableSet());
         for (Path draft : found) {
             if (seen.contains(draft)) {
+                disk.deleteTree(layout.records().resolve(draft.getFileName()));
                 disk.deleteTree(draft);
             }
         }
