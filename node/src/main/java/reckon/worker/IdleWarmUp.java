@@ -4,9 +4,11 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,8 +36,14 @@ final class IdleWarmUp {
     /** For a worker that cannot play whole runs. The others take only the first, which is quick to start. */
     private static final int KERNEL_ROUNDS = 16;
 
-    /** A smaller worker scans too little to repay the race of Snappy's decoders. */
-    private static final long LEAST_HEAP_TO_RACE = 1L << 30;
+    /**
+     * Each gets some vector code compiled, and has the process change over to it if it proves faster. No run does
+     * this work, so they are not given up when one comes.
+     */
+    private static final List<Step> TRIALS = List.of(Step.trial(SnappyTrial::run));
+
+    /** A smaller worker scans too little to repay them. */
+    private static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;
 
     private static final double QUIET_LOAD = 0.5;
     /** A cluster that was started for one run has its tasks by then. */
@@ -44,14 +52,30 @@ final class IdleWarmUp {
     private static final Duration LOOK = Duration.ofMillis(200);
     private static final Duration TRIAL = Duration.ofMillis(5);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
-    private static final Duration PATIENCE = Duration.ofHours(6);
 
-    private final CountDownLatch stopped = new CountDownLatch(1);
-    private final CountDownLatch closed = new CountDownLatch(1);
-    private final AtomicLong stops = new AtomicLong();
+    /**
+     * @param action is given a test of whether to give way, and returns false if it is to be taken up in the next lull
+     * @param endsWithFirstWork whether a real run warms the same code
+     */
+    record Step(Predicate<BooleanSupplier> action, boolean endsWithFirstWork) {
+        static Step round(Consumer<BooleanSupplier> round) {
+            return new Step(
+                    interrupted -> {
+                        round.accept(interrupted);
+                        return true;
+                    },
+                    true);
+        }
+
+        static Step trial(Predicate<BooleanSupplier> trial) {
+            return new Step(trial, false);
+        }
+    }
+
+    private final AtomicLong workBegun = new AtomicLong();
     private final BooleanSupplier quiet;
     private final Duration firstPause;
-    private boolean isRaceOver;
+    private volatile boolean closed;
 
     IdleWarmUp(BooleanSupplier quiet, Duration firstPause) {
         this.quiet = quiet;
@@ -62,20 +86,20 @@ final class IdleWarmUp {
     static IdleWarmUp start(Kernel kernel, PlayedRuns runs, Consumer<BooleanSupplier> traffic) {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
-        List<Runnable> steps = new ArrayList<>();
-        Predicate<BooleanSupplier> race =
-                Runtime.getRuntime().maxMemory() < LEAST_HEAP_TO_RACE ? _ -> true : SnappyTrial::run;
-        steps.add(() -> kernel.warmUp(0));
-        steps.add(IdleWarmUp::warmStore);
-        steps.add(() -> warmUp.attempt(race, 0));
+        List<Step> steps = new ArrayList<>();
+        steps.add(Step.round(_ -> kernel.warmUp(0)));
+        steps.add(Step.round(_ -> warmStore()));
+        if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_TRIALS) {
+            steps.addAll(TRIALS);
+        }
         if (runs.fits()) {
-            IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(() -> runs.play(round, warmUp::isStopped)));
-            IntStream.range(0, TRAFFIC_ROUNDS).forEach(_ -> steps.add(() -> traffic.accept(warmUp::isStopped)));
+            IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(Step.round(stop -> runs.play(round, stop))));
+            steps.addAll(Collections.nCopies(TRAFFIC_ROUNDS, Step.round(traffic)));
         } else {
-            IntStream.range(1, KERNEL_ROUNDS).forEach(round -> steps.add(() -> kernel.warmUp(round)));
+            IntStream.range(1, KERNEL_ROUNDS).forEach(round -> steps.add(Step.round(_ -> kernel.warmUp(round))));
         }
         // Else the first run would stop to collect what the warm-up left.
-        steps.add(System::gc);
+        steps.add(Step.round(_ -> System.gc()));
         Thread.ofPlatform()
                 .name("warm-up")
                 .stackSize(Kernel.STACK_BYTES)
@@ -85,7 +109,6 @@ final class IdleWarmUp {
                     try (runs) {
                         warmUp.run(steps);
                     }
-                    warmUp.finishInLulls(race);
                 });
         return warmUp;
     }
@@ -116,70 +139,46 @@ final class IdleWarmUp {
         }
     }
 
-    /** Called whenever work begins. The steps end for good, since the real run warms the rest. */
-    void stop() {
-        stops.incrementAndGet();
-        stopped.countDown();
+    void onWork() {
+        workBegun.incrementAndGet();
     }
 
     void close() {
-        closed.countDown();
-        stop();
+        closed = true;
+        onWork();
     }
 
-    /** @param race returns false if it gave way to work */
-    private void attempt(Predicate<BooleanSupplier> race, long stopsBefore) {
-        isRaceOver = race.test(() -> stops.get() != stopsBefore);
-    }
-
-    /** No run does the race's work, so one that gave way is taken up again whenever no work has begun for a while. */
-    void finishInLulls(Predicate<BooleanSupplier> race) {
-        for (long before = stops.get(); !isRaceOver && pause(closed, firstPause); before = stops.get()) {
-            if (stops.get() == before && quiet.getAsBoolean()) {
-                attempt(race, before);
-            }
-        }
-    }
-
-    private boolean isStopped() {
-        return stopped.getCount() == 0;
-    }
-
-    void run(List<Runnable> steps) {
+    void run(List<Step> steps) {
         long startNanos = System.nanoTime();
-        steps.getFirst().run();
-        if (!pause(stopped, firstPause)) {
-            return;
-        }
-        for (Runnable step : steps.subList(1, steps.size())) {
-            if (!awaitQuiet(startNanos + PATIENCE.toNanos())) {
-                return;
+        var _ = steps.getFirst().action().test(() -> workBegun.get() != 0);
+        Deque<Step> left = new ArrayDeque<>(steps.subList(1, steps.size()));
+        long settled = -1;
+        while (!left.isEmpty() && !closed) {
+            long begun = workBegun.get();
+            BooleanSupplier interrupted = () -> workBegun.get() != begun;
+            if (begun != settled) {
+                left.removeIf(step -> begun > 0 && step.endsWithFirstWork());
+                settled = begun;
+                LockSupport.parkNanos(left.isEmpty() ? 0 : firstPause.toNanos());
+            } else if (awaitQuiet(interrupted) && left.getFirst().action().test(interrupted)) {
+                left.removeFirst();
             }
-            step.run();
         }
-        LOG.info("Warmed up after {} s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+        if (workBegun.get() == 0) {
+            LOG.info("Warmed up after {} s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+        }
     }
 
     /** The pauses are random and grow, so that a machine's workers do not all take the same lull. */
-    private boolean awaitQuiet(long deadlineNanos) {
-        long mostMillis = LOOK.toMillis();
-        while (System.nanoTime() - deadlineNanos < 0
-                && pause(stopped, Duration.ofMillis(ThreadLocalRandom.current().nextLong(mostMillis)))) {
+    private boolean awaitQuiet(BooleanSupplier interrupted) {
+        long mostNanos = LOOK.toNanos();
+        while (!interrupted.getAsBoolean()) {
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(mostNanos));
             if (quiet.getAsBoolean()) {
-                return !isStopped();
+                return !interrupted.getAsBoolean();
             }
-            mostMillis = Math.min(2 * mostMillis, LONGEST_PAUSE.toMillis());
+            mostNanos = Math.min(2 * mostNanos, LONGEST_PAUSE.toNanos());
         }
         return false;
-    }
-
-    /** Returns whether to go on. */
-    private static boolean pause(CountDownLatch end, Duration time) {
-        try {
-            return !end.await(time.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
     }
 }

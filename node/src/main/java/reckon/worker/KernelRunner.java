@@ -1,6 +1,8 @@
 package reckon.worker;
 
 import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -17,6 +19,7 @@ import reckon.task.Kernel;
 final class KernelRunner implements TaskRunner {
     private final Kernel kernel;
     private final InputRoots roots;
+    private final Map<String, InputRoots> rootsByWarehouse = new ConcurrentHashMap<>();
     private final PlayedRuns played;
     private final IdleWarmUp warmUp;
 
@@ -29,28 +32,27 @@ final class KernelRunner implements TaskRunner {
 
     @Override
     public Computed run(Work work, int stage, int task, String attempt, TaskPorts ports) {
-        warmUp.stop();
+        warmUp.onWork();
         checkInput(work, work.plan().stages().get(stage), task);
         return kernel.run(work.plan(), work.settings(), stage, task, attempt, ports);
     }
 
     /** The coordinator's roots and links are not this machine's. */
     private void checkInput(Work work, Stage stage, int task) {
+        InputRoots open = rootsByWarehouse.computeIfAbsent(work.settings().warehouse(), roots::withoutStagingOf);
         stage.source().stream()
                 .mapToObj(work.plan().sources()::get)
                 .filter(source -> !source.spec().published())
-                .forEach(source -> roots.withoutStagingOf(work.settings().warehouse())
-                        .check(
-                                work.settings().input(),
-                                stage.splits().get(task).stream()
-                                        .map(split ->
-                                                source.files().get(split.file()).path())
-                                        .toList()));
+                .forEach(source -> open.check(
+                        work.settings().input(),
+                        stage.splits().get(task).stream()
+                                .map(split -> source.files().get(split.file()).path())
+                                .toList()));
     }
 
     @Override
     public Fold.Outcome fold(Fold fold, Fold.@Nullable State state, IntFunction<Iterator<byte[]>> pages, boolean last) {
-        warmUp.stop();
+        warmUp.onWork();
         return kernel.fold(fold, state, pages, last);
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import reckon.worker.IdleWarmUp.Step;
 
 class IdleWarmUpTest {
     private final List<String> done = new ArrayList<>();
@@ -15,7 +16,7 @@ class IdleWarmUpTest {
     @Test
     void onlyTheFirstStepRunsOnABusyMachine() {
         Queue<Boolean> quiet = new ArrayDeque<>(List.of(false, false, true));
-        Runnable step = () -> done.add(quiet.size() + " looks left");
+        Step step = Step.round(_ -> done.add(quiet.size() + " looks left"));
         new IdleWarmUp(quiet::remove, Duration.ZERO).run(List.of(step, step));
         assertThat(done).containsExactly("3 looks left", "0 looks left");
     }
@@ -24,14 +25,14 @@ class IdleWarmUpTest {
     void aRaceThatGaveWayToWorkIsTakenUpAgainOnAQuietMachine() {
         Queue<Boolean> quiet = new ArrayDeque<>(List.of(true, false, true));
         var warmUp = new IdleWarmUp(quiet::remove, Duration.ZERO);
-        warmUp.stop();
-        warmUp.finishInLulls(stopped -> {
+        warmUp.onWork();
+        warmUp.run(List.of(Step.round(_ -> {}), Step.trial(stopped -> {
             if (done.isEmpty()) {
-                warmUp.stop();
+                warmUp.onWork();
             }
             done.add(stopped.getAsBoolean() ? "gave way" : "over");
             return !stopped.getAsBoolean();
-        });
+        })));
         assertThat(done).containsExactly("gave way", "over");
         assertThat(quiet).isEmpty();
     }
@@ -39,7 +40,11 @@ class IdleWarmUpTest {
     @Test
     void noStepStartsAfterTheStop() {
         var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
-        warmUp.run(List.of(() -> done.add("first"), () -> done.add("second"), warmUp::stop, () -> done.add("late")));
+        warmUp.run(List.of(
+                Step.round(_ -> done.add("first")),
+                Step.round(_ -> done.add("second")),
+                Step.round(_ -> warmUp.onWork()),
+                Step.round(_ -> done.add("late"))));
         assertThat(done).containsExactly("first", "second");
     }
 }
