@@ -11,11 +11,11 @@ import reckon.plan.Expr;
 import reckon.plan.Type;
 
 /**
- * Adds, subtracts, multiplies and casts signed integers and decimals, where nothing is rounded. It counts in 64 bits. A
- * batch with a value beyond those, or beyond its type, throws {@link ArithmeticException}: only DuckDB knows whether that
- * is an error, and its words for it.
+ * Adds, subtracts, multiplies, rounds and casts signed integers and decimals, and divides integers by constants. It
+ * counts in 64 bits. A batch with a value beyond those, or beyond its type, throws {@link ArithmeticException}: only DuckDB
+ * knows whether that is an error, and its words for it.
  */
-public final class Arithmetic {
+final class Arithmetic {
     private static final int LONG_DIGITS = 18;
 
     private interface Term {
@@ -26,6 +26,10 @@ public final class Arithmetic {
         void run(long[] left, long[] right, long[] result);
     }
 
+    private interface ConstantLoop {
+        void run(long[] values, long constant, long[] result);
+    }
+
     private final List<Column> layout;
 
     private Arithmetic(List<Column> layout) {
@@ -33,7 +37,7 @@ public final class Arithmetic {
     }
 
     /** For batches that have the layout's columns. Empty when any part of the expression is beyond it. */
-    public static Optional<Function<Batch, Vector>> compile(Expr value, List<Column> layout) {
+    static Optional<Function<Batch, Vector>> of(Expr value, List<Column> layout) {
         boolean wide = Vectors.isWide(value.type());
         return new Arithmetic(layout)
                 .term(value)
@@ -45,39 +49,97 @@ public final class Arithmetic {
         if (!type.isExact()) {
             return Optional.empty();
         }
-        return switch (value) {
-            case Expr.Ref _, Expr.Literal _ ->
-                Operands.compile(value, layout).map(operand -> batch -> narrow(operand.apply(batch), batch.rows()));
-            case Expr.Cast cast -> scaled(cast.input(), type.scale()).map(term -> checked(term, type));
-            case Expr.Call call when call.arguments().size() == 2 -> call(call).map(term -> checked(term, type));
+        if (value instanceof Expr.Ref || value instanceof Expr.Literal || Expressions.isChoice(value)) {
+            return Expressions.compile(value, layout).map(values -> batch -> narrow(values.apply(batch), batch.rows()));
+        }
+        Optional<Term> unchecked = switch (value) {
+            case Expr.Cast cast -> scaled(cast.input(), type.scale());
+            case Expr.Call call when call.arguments().size() == 1 -> unary(call);
+            case Expr.Call call when call.arguments().size() == 2 -> binary(call);
+            default -> Optional.empty();
+        };
+        return unchecked.map(term -> checked(term, type));
+    }
+
+    private Optional<Term> unary(Expr.Call call) {
+        Expr input = call.arguments().getFirst();
+        boolean keepsType = call.type().equals(input.type());
+        return switch (call.function()) {
+            case "-" -> by(term(input), -1, Arithmetic::multiplyBy).filter(_ -> keepsType);
+            case "abs" ->
+                by(term(input), 0, (values, _, result) -> abs(values, result)).filter(_ -> keepsType);
+            case "round" -> rounded(call, 0);
             default -> Optional.empty();
         };
     }
 
-    private Optional<Term> call(Expr.Call call) {
+    private Optional<Term> binary(Expr.Call call) {
         Expr left = call.arguments().getFirst();
         Expr right = call.arguments().getLast();
         int scale = call.type().scale();
+        boolean losesDigits = scale < Math.max(left.type().scale(), right.type().scale());
         return switch (call.function()) {
-            case "+" -> both(scaled(left, scale), scaled(right, scale), Arithmetic::add);
-            case "-" -> both(scaled(left, scale), scaled(right, scale), Arithmetic::subtract);
+            case "+" ->
+                both(scaled(left, scale), scaled(right, scale), Arithmetic::add).filter(_ -> !losesDigits);
+            case "-" ->
+                both(scaled(left, scale), scaled(right, scale), Arithmetic::subtract)
+                        .filter(_ -> !losesDigits);
             case "*" ->
                 scale == left.type().scale() + right.type().scale()
                         ? both(term(left), term(right), Arithmetic::multiply)
                         : Optional.empty();
+            case "%" -> divided(call, Arithmetic::remainder);
+            case "//" -> divided(call, Arithmetic::divide);
+            case "round" -> integer(right).filter(digits -> digits >= 0).flatMap(digits -> rounded(call, digits));
             default -> Optional.empty();
         };
     }
 
-    /** The value with more digits after its point. */
+    private Optional<Term> rounded(Expr.Call call, long digits) {
+        Expr input = call.arguments().getFirst();
+        int scale = call.type().scale();
+        return scale == Math.min(digits, input.type().scale()) ? scaled(input, scale) : Optional.empty();
+    }
+
+    /** Division by zero and by -1 have rules of their own. */
+    private Optional<Term> divided(Expr.Call call, ConstantLoop loop) {
+        Expr input = call.arguments().getFirst();
+        return integer(call.arguments().getLast())
+                .filter(divisor -> divisor > 0 && Literals.integerBits(input.type()) > 0)
+                .filter(_ -> call.type().equals(input.type()))
+                .flatMap(divisor -> by(term(input), divisor, loop));
+    }
+
+    /** The value of a constant. */
+    private static Optional<Long> integer(Expr value) {
+        return value.reads().isEmpty() && value.type().isExact() && Literals.integerBits(value.type()) > 0
+                ? Operands.compile(value, List.of())
+                        .map(operand -> (Longs) operand.apply(new Batch(1, List.of())))
+                        .filter(row -> !row.isNull(0))
+                        .map(row -> row.values()[0])
+                : Optional.empty();
+    }
+
+    /** The value with so many digits after its point. Halves are rounded away from zero. */
     private Optional<Term> scaled(Expr value, int scale) {
         int digits = scale - value.type().scale();
-        if (digits < 0 || digits > LONG_DIGITS) {
+        if (Math.abs(digits) > LONG_DIGITS) {
             return Optional.empty();
         }
+        long power = Math.powExact(10L, Math.abs(digits));
         return digits == 0
                 ? term(value)
-                : both(term(value), term(Expr.bigint(Math.powExact(10L, digits))), Arithmetic::multiply);
+                : by(term(value), power, digits > 0 ? Arithmetic::multiplyBy : Arithmetic::divideRounding);
+    }
+
+    /** @param loop leaves zero as zero, for the NULLs */
+    private static Optional<Term> by(Optional<Term> input, long constant, ConstantLoop loop) {
+        return input.map(term -> batch -> {
+            Longs values = term.of(batch);
+            long[] result = new long[batch.rows()];
+            loop.run(values.values(), constant, result);
+            return new Longs(result, values.nulls());
+        });
     }
 
     private static Optional<Term> both(Optional<Term> first, Optional<Term> second, Loop loop) {
@@ -117,6 +179,38 @@ public final class Arithmetic {
     private static void multiply(long[] left, long[] right, long[] result) {
         for (int i = 0; i < result.length; i++) {
             result[i] = Math.multiplyExact(left[i], right[i]);
+        }
+    }
+
+    private static void multiplyBy(long[] values, long factor, long[] result) {
+        for (int i = 0; i < result.length; i++) {
+            result[i] = Math.multiplyExact(values[i], factor);
+        }
+    }
+
+    private static void divide(long[] values, long divisor, long[] result) {
+        for (int i = 0; i < result.length; i++) {
+            result[i] = values[i] / divisor;
+        }
+    }
+
+    private static void remainder(long[] values, long divisor, long[] result) {
+        for (int i = 0; i < result.length; i++) {
+            result[i] = values[i] % divisor;
+        }
+    }
+
+    private static void divideRounding(long[] values, long even, long[] result) {
+        long half = even / 2;
+        for (int i = 0; i < result.length; i++) {
+            long sign = values[i] >> 63;
+            result[i] = Math.addExact(values[i], (half ^ sign) - sign) / even;
+        }
+    }
+
+    private static void abs(long[] values, long[] result) {
+        for (int i = 0; i < result.length; i++) {
+            result[i] = Math.absExact(values[i]);
         }
     }
 

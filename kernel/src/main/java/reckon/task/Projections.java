@@ -4,17 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import reckon.columns.Arithmetic;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
-import reckon.columns.Literals;
+import reckon.columns.Expressions;
 import reckon.columns.Vector;
-import reckon.columns.Vectors;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
+import reckon.plan.Type;
 
 /** Projections outside a SQL fragment: columns are passed on as they are, and only what Java cannot compute goes through DuckDB. */
 final class Projections {
@@ -35,33 +35,38 @@ final class Projections {
     }
 
     static boolean needsDatabase(Assignment assignment) {
-        return inJava(assignment, List.copyOf(assignment.value().reads())).isEmpty();
+        return inJava(inTask(assignment, 0), List.copyOf(assignment.value().reads()))
+                .isEmpty();
     }
 
     private static Optional<Function<Batch, Vector>> inJava(Assignment assignment, List<Column> layout) {
         return assignment.value().type().equals(assignment.column().type())
-                ? plain(assignment.value(), layout).or(() -> Arithmetic.compile(assignment.value(), layout))
+                ? Expressions.compile(assignment.value(), layout)
                 : Optional.empty();
     }
 
-    private static Optional<Function<Batch, Vector>> plain(Expr value, List<Column> layout) {
-        if (value instanceof Expr.Ref ref) {
-            int position = Batches.positions(List.of(ref.column()), layout)[0];
-            return Optional.of(batch -> batch.vector(position));
-        }
-        return value instanceof Expr.Literal literal
-                ? Literals.parse(literal).map(constant -> batch -> Vectors.repeat(constant, 0, batch.rows()))
-                : Optional.empty();
+    private static Assignment inTask(Assignment assignment, int task) {
+        return new Assignment(assignment.column(), inTask(assignment.value(), task));
+    }
+
+    private static Expr inTask(Expr value, int task) {
+        return value instanceof Expr.TaskIndex
+                ? new Expr.Literal(Type.INTEGER, Integer.toString(task))
+                : value.mapOperands(operand -> inTask(operand, task));
     }
 
     /** @param input has the columns that the assignments {@link Evaluator#reads} */
     static BatchStream apply(Task task, List<Assignment> assignments, BatchStream input) {
         return assignments.stream().anyMatch(Projections::needsDatabase)
                 ? withDatabase(task, assignments, input)
-                : withoutDatabase(task, assignments, input);
+                : withoutDatabase(
+                        task,
+                        Lists.map(
+                                assignments, each -> inTask(each, task.attempt().task())),
+                        input);
     }
 
-    /** From the first batch whose numbers are too large for {@link Arithmetic} on, DuckDB computes after all. */
+    /** From the first batch whose numbers are too large for {@link Expressions} on, DuckDB computes after all. */
     private static BatchStream withoutDatabase(Task task, List<Assignment> assignments, BatchStream input) {
         List<Column> layout = Evaluator.reads(assignments);
         List<Function<Batch, Vector>> outputs = assignments.stream()
@@ -89,8 +94,8 @@ final class Projections {
         List<Assignment> computed = new ArrayList<>();
         List<Function<Batch, Vector>> outputs = new ArrayList<>();
         for (Assignment assignment : assignments) {
-            outputs.add(plain(assignment.value(), layout)
-                    .filter(_ -> !needsDatabase(assignment))
+            outputs.add(inJava(assignment, layout)
+                    .filter(_ -> assignment.value() instanceof Expr.Ref || assignment.value() instanceof Expr.Literal)
                     .orElseGet(() -> {
                         int position = layout.size() + computed.size();
                         computed.add(assignment);

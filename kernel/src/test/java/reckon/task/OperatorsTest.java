@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import reckon.columns.Arithmetic;
+import reckon.columns.Expressions;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -244,7 +244,7 @@ class OperatorsTest {
                 at(rows, 0).ref());
         for (Expr value :
                 List.of(product, difference, Expr.call("+", BIGINT, at(rows, 1).ref(), Expr.bigint(-7)))) {
-            assertThat(Arithmetic.compile(value, rows.columns())).isPresent();
+            assertThat(Expressions.compile(value, rows.columns())).isPresent();
             check(plans.extend(rows, value));
         }
         Expr square = Expr.call("*", BIGINT, at(rows, 1).ref(), at(rows, 1).ref());

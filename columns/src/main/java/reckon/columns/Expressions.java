@@ -1,0 +1,133 @@
+package reckon.columns;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import reckon.columns.Concatenation.Piece;
+import reckon.columns.Vector.Bytes;
+import reckon.columns.Vector.Dictionary;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Type;
+
+/**
+ * Computes the values that need no DuckDB: {@link Operands}, {@link Arithmetic}, predicates, CASE and coalesce. Every
+ * branch is computed for every row. That cannot fail a run, since an {@link ArithmeticException} only asks for DuckDB.
+ */
+public final class Expressions {
+    /** With more, computing each for all rows costs more than DuckDB's choosing first. */
+    private static final int MAX_BRANCHES = 16;
+
+    private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    /** @param step 0 when the values are one constant row, else 1 */
+    private record Branch(Function<Batch, Vector> values, int step) {
+        Piece of(Batch batch) {
+            return step == 0 ? new Piece(values.apply(ONE_ROW), 1) : new Piece(values.apply(batch), batch.rows());
+        }
+    }
+
+    private Expressions() {}
+
+    /** For batches that have the layout's columns. Empty when any part of the expression is beyond it. */
+    public static Optional<Function<Batch, Vector>> compile(Expr value, List<Column> layout) {
+        return Operands.compile(value, layout)
+                .<Function<Batch, Vector>>map(operand -> operand::apply)
+                .or(() -> switch (value) {
+                    case Expr.Literal _ -> Optional.empty();
+                    case Expr.Case choice ->
+                        choice(choice.conditions(), Lists.join(choice.results(), List.of(choice.otherwise())), layout);
+                    case Expr.Call call when isChoice(call) -> coalesce(call, layout);
+                    default -> value.type().equals(Type.BOOLEAN) ? truth(value, layout) : Arithmetic.of(value, layout);
+                });
+    }
+
+    static boolean isChoice(Expr value) {
+        return value instanceof Expr.Case
+                || (value instanceof Expr.Call call && call.function().equals("coalesce"));
+    }
+
+    private static Optional<Function<Batch, Vector>> truth(Expr predicate, List<Column> layout) {
+        return choice(
+                List.of(predicate, new Expr.Not(predicate)),
+                List.of(Expr.Literal.TRUE, Expr.Literal.FALSE, new Expr.Literal(Type.BOOLEAN, null)),
+                layout);
+    }
+
+    private static Optional<Function<Batch, Vector>> coalesce(Expr.Call call, List<Column> layout) {
+        if (!call.type().equals(call.arguments().getLast().type())) {
+            return Optional.empty();
+        }
+        return branches(call.arguments(), layout).map(branches -> batch -> {
+            List<Piece> pieces = Lists.map(branches, branch -> branch.of(batch));
+            List<byte[]> present = new ArrayList<>();
+            for (int i = 0; i < pieces.size() - 1; i++) {
+                Vector values = pieces.get(i).vector();
+                present.add(
+                        branches.get(i).step() == 0
+                                ? Masks.constant(batch.rows(), !values.isNull(0))
+                                : Masks.atNulls(values, false, Masks.constant(batch.rows(), true)));
+            }
+            return choose(present, branches, pieces, batch.rows());
+        });
+    }
+
+    /** @param results one more than the conditions */
+    private static Optional<Function<Batch, Vector>> choice(
+            List<Expr> conditions, List<Expr> results, List<Column> layout) {
+        List<Mask> tests = conditions.stream()
+                .flatMap(condition -> new PredicateCompiler(layout).compile(condition, true).stream())
+                .toList();
+        return branches(results, layout)
+                .filter(_ -> tests.size() == conditions.size())
+                .map(branches -> batch -> choose(
+                        Lists.map(tests, test -> test.of(batch)),
+                        branches,
+                        Lists.map(branches, branch -> branch.of(batch)),
+                        batch.rows()));
+    }
+
+    private static Optional<List<Branch>> branches(List<Expr> results, List<Column> layout) {
+        Type type = results.getLast().type();
+        if (results.size() > MAX_BRANCHES || !type.children().isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(results.stream()
+                        .filter(result -> result.type().equals(type))
+                        .flatMap(result ->
+                                compile(result, layout)
+                                        .map(values -> new Branch(
+                                                values, result.reads().isEmpty() ? 0 : 1))
+                                        .stream())
+                        .toList())
+                .filter(branches -> branches.size() == results.size());
+    }
+
+    /** Lays the branches' values end to end, and takes for each row that of the first test that holds. */
+    private static Vector choose(List<byte[]> tests, List<Branch> branches, List<Piece> pieces, int rows) {
+        int all = Vectors.arrayLength(pieces.stream().mapToLong(Piece::rows).sum());
+        int start = all;
+        int[] positions = new int[rows];
+        for (int i = tests.size(); i >= 0; i--) {
+            start -= pieces.get(i).rows();
+            byte[] holds = i == tests.size() ? Masks.constant(rows, true) : tests.get(i);
+            point(positions, holds, start, branches.get(i).step());
+        }
+        Vector values = Concatenation.of(pieces);
+        return values instanceof Bytes words && all < rows
+                ? new Dictionary(
+                        positions,
+                        new Bytes(words.data(), words.offsets(), null),
+                        all,
+                        Vectors.gather(words.nulls(), positions, rows))
+                : Vectors.gather(values, positions, rows);
+    }
+
+    private static void point(int[] positions, byte[] holds, int start, int step) {
+        for (int row = 0; row < positions.length; row++) {
+            positions[row] ^= (positions[row] ^ (start + row * step)) & -holds[row];
+        }
+    }
+}
