@@ -3,7 +3,6 @@ package reckon.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -61,10 +60,9 @@ final class CompareCommand implements Callable<Integer> {
             Path file = copy.resolve(paths.get(i).split("/", 2)[1]);
             Files.createDirectories(file.getParent());
             S3Address object = S3Address.parse(run.files().get(i).location());
-            var _ = S3Store.shared()
-                    .parse(object, in -> Files.copy(in, file, StandardCopyOption.REPLACE_EXISTING))
-                    .orElseThrow(() -> new ReckonException(
-                            ReckonException.Kind.DATA, "The published file " + object + " is missing."));
+            if (!S3Store.shared().download(object, file)) {
+                throw new ReckonException(ReckonException.Kind.DATA, "The published file " + object + " is missing.");
+            }
         }
         return Files.createDirectories(copy);
     }

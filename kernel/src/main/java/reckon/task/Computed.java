@@ -2,6 +2,7 @@ package reckon.task;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import reckon.plan.TaskReport;
 import reckon.warehouse.Staging;
 
@@ -13,13 +14,21 @@ import reckon.warehouse.Staging;
 public record Computed(TaskReport report, List<Written> files) implements AutoCloseable {
     public record Written(Staging.File file, long rows) {}
 
-    /** Syncs or uploads the files, and returns the whole report. It blocks, and any thread may call it. */
-    public TaskReport store() {
+    /**
+     * Syncs or uploads the files, and returns the whole report. It blocks, and any thread may call it.
+     *
+     * @param mayRepeat whether the store has room for a second copy of an upload that is late
+     */
+    public TaskReport store(BooleanSupplier mayRepeat) {
         try (this) {
             List<TaskReport.OutputFile> stored = new ArrayList<>();
-            files.forEach(written -> stored.add(written.file().finish(written.rows())));
+            files.forEach(written -> stored.add(written.file().finish(written.rows(), mayRepeat)));
             return report.withFiles(stored);
         }
+    }
+
+    public TaskReport store() {
+        return store(() -> false);
     }
 
     /** Deletes the files that were not stored. */

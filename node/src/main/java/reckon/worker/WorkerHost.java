@@ -263,7 +263,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
             computed.close();
             throw new ReckonException(Kind.TRANSIENT, "The attempt was cancelled");
         }
-        TaskReport report = computed.store();
+        TaskReport report = computed.store(job::isHurried);
         onCore(now -> core.finished(job, report, millis, now));
     }
 

@@ -35,6 +35,7 @@ public final class Job {
     private final Map<Integer, Fold.State> states = new TreeMap<>();
     private final Map<Integer, Set<Block>> foldedBlocks = new HashMap<>();
     private volatile boolean cancelled;
+    private volatile boolean hurried;
 
     /** @param inputs retained for it, by edge and producer */
     Job(Order.Assign assign, RunShape shape, Map<Integer, List<Block>> inputs) {
@@ -114,6 +115,15 @@ public final class Job {
 
     void cancel() {
         cancelled = true;
+    }
+
+    /** Whether its uploads may be repeated. Any thread may ask. */
+    public boolean isHurried() {
+        return hurried;
+    }
+
+    void hurry() {
+        hurried = true;
     }
 
     long inputBytes() {

@@ -86,6 +86,7 @@ final class WorkerRun {
                         need -> located.sources().forEach(need::pull));
             case Order.Tally latest -> tally = latest;
             case Order.Cancel cancel -> cancel(cancel.attempt());
+            case Order.Hurry hurry -> hurry(hurry.attempt());
             case Order.Release release ->
                 release.edges().forEach(edge -> {
                     routes.markRead(edge);
@@ -204,6 +205,13 @@ final class WorkerRun {
         if (wasDamaged) {
             job.assign.inputs().forEach(input -> folding.forget(input.edge()));
             eachNeed(Need::askAgain);
+        }
+    }
+
+    private void hurry(long id) {
+        Storing stored = storing.get(id);
+        if (stored != null) {
+            stored.job().hurry();
         }
     }
 

@@ -80,6 +80,9 @@ public sealed interface Order {
 
     record Cancel(String run, long attempt) implements InRun {}
 
+    /** The store has room, so an upload of this attempt that makes no headway may be sent again. */
+    record Hurry(String run, long attempt) implements InRun {}
+
     /**
      * The totals of the attempts that have ended, to be handed to the next leader.
      *

@@ -32,6 +32,9 @@ final class Attempt {
     /** It has stopped waiting for pushes, and has asked where some of its input is. */
     boolean pulls;
 
+    /** It may repeat its uploads. */
+    boolean hurried;
+
     String note = "";
 
     /** How often it has said that it cannot hear each source. */

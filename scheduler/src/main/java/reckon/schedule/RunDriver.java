@@ -131,6 +131,7 @@ final class RunDriver {
     private void storing(Attempt attempt, Report.Storing storing) {
         movedMillis = run.now;
         computed(attempt, attempt.workedMillis(run.now));
+        attempt.task.stage.storeLoad.begin(run.now);
         results.storing(attempt, storing.blocks());
         for (Attempt other : List.copyOf(attempt.task.live)) {
             if (!other.isStoring()) {
@@ -151,6 +152,7 @@ final class RunDriver {
         ifLive(finished.result().attempt(), attempt -> {
             if (attempt.isStoring()) {
                 attempt.task.stage.times.stored(run.now - attempt.storingMillis);
+                attempt.task.stage.storeLoad.stored(run.now);
             } else {
                 computed(attempt, finished.result().millis());
             }
@@ -212,6 +214,7 @@ final class RunDriver {
     void balance() {
         if (!takingOver) {
             balancer.tick();
+            LateUploads.hurry(run);
         }
     }
 

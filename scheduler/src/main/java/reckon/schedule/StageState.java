@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Stage;
 import reckon.protocol.RunShape.StageShape;
 import reckon.schedule.policy.StageTimes;
+import reckon.schedule.policy.StoreLoad;
 
 /** A stage's tasks and how far they are. */
 final class StageState {
@@ -15,6 +16,7 @@ final class StageState {
     final Stage stage;
     final StageShape shape;
     final StageTimes times;
+    final StoreLoad storeLoad;
     final List<Task> tasks = new ArrayList<>();
     /** Finished tasks without a holder. They run again only if their output is needed. */
     final Set<Task> lost = new LinkedHashSet<>();
@@ -50,6 +52,7 @@ final class StageState {
         this.stage = stage;
         this.shape = shape;
         this.times = new StageTimes(1000 * stage.taskSeconds());
+        this.storeLoad = new StoreLoad(stage.tasks());
         this.wanted = stage.tasks();
     }
 

@@ -33,6 +33,7 @@ final class ScriptedCluster implements Effects {
 
     final List<Given> given = new ArrayList<>();
     final List<Long> cancelled = new ArrayList<>();
+    final List<Long> hurried = new ArrayList<>();
 
     /** The attempts whose files were published. */
     final List<Long> published = new ArrayList<>();
@@ -150,6 +151,8 @@ final class ScriptedCluster implements Effects {
             given.add(new Given(address, assign));
         } else if (message instanceof Message.FromLeader down && down.order() instanceof Order.Cancel cancel) {
             cancelled.add(cancel.attempt());
+        } else if (message instanceof Message.FromLeader down && down.order() instanceof Order.Hurry hurry) {
+            hurried.add(hurry.attempt());
         }
     }
 

@@ -54,6 +54,22 @@ class StoringTest {
     }
 
     @Test
+    void uploadsAreHurriedOnlyOnceTheStoreShouldHaveTakenThemAll() {
+        var many = new ScriptedCluster(40, writers(40));
+        List<Given> writers = many.given(0);
+        writers.forEach(many::start);
+        writers.forEach(many::store);
+        many.pass(3_000);
+        writers.subList(0, 30).forEach(many::finish);
+        many.pass(900);
+        assertThat(many.hurried).isEmpty();
+        many.pass(1_000);
+        assertThat(many.hurried)
+                .containsExactlyElementsOf(
+                        writers.stream().skip(30).map(Given::attempt).toList());
+    }
+
+    @Test
     void aWriterThatIsLostRunsAgainThoughItsBlocksHaveBeenRead() {
         Given reader = finishReader();
         cluster.lose(writer.worker());

@@ -4,9 +4,19 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
@@ -23,7 +33,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Spreads requests over a store's gateways, and repeats those that fail. The SDK's own retries would stay with one
+ * Spreads requests over a store's gateways, and repeats those that fail or are late. The SDK's own retries would stay with one
  * gateway, and do not cover an answer that breaks off while it is being read.
  */
 final class Gateways {
@@ -34,6 +44,20 @@ final class Gateways {
     private static final Duration MAX_CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration SHUN_TIME = Duration.ofSeconds(30);
 
+    /** How long a request may make no headway before it is late. */
+    static final Duration PATIENCE = Duration.ofMillis(500);
+
+    /** In a store that is slow for all, a small request is late only at so many times the usual. */
+    private static final int USUAL_TIMES = 3;
+
+    /** The usual time follows about so many of the last small requests. */
+    private static final int REMEMBERED = 8;
+
+    /** Under way in the whole process. */
+    private static final int MOST_REPEATS = 2;
+
+    private final Semaphore repeats = new Semaphore(MOST_REPEATS);
+    private final AtomicLong usualNanos = new AtomicLong();
     private final S3Settings settings;
     private final S3Credentials credentials;
     private final SdkHttpClient http;
@@ -63,7 +87,7 @@ final class Gateways {
     }
 
     <T> T call(String what, S3Store.Request<T> request) {
-        return call(what, anyTurn(), request);
+        return persist(what, anyTurn(), Set.of(), gateway -> request.send(gateway.client()));
     }
 
     /** At random, since every process picks on its own. */
@@ -71,12 +95,49 @@ final class Gateways {
         return ThreadLocalRandom.current().nextInt();
     }
 
-    /** @param turn consecutive ones go to the gateways in turn, at the first attempt */
-    <T> T call(String what, int turn, S3Store.Request<T> request) {
-        for (int attempt = 1; ; attempt++) {
-            Gateway gateway = pick(attempt == 1 ? turn : anyTurn());
+    /** For a small request that does no harm if it is carried out twice at once, or once more much later. */
+    <T> T race(String what, S3Store.Request<T> request) {
+        if (all.size() == 1) {
+            return call(what, request);
+        }
+        long startNanos = System.nanoTime();
+        long patienceNanos = Math.max(PATIENCE.toNanos(), USUAL_TIMES * usualNanos.get());
+        T answer = race(what, anyTurn(), new Race(patienceNanos, () -> true), request);
+        long nanos = Math.min(System.nanoTime() - startNanos, patienceNanos);
+        usualNanos.updateAndGet(usual -> usual + (nanos - usual) / REMEMBERED);
+        return answer;
+    }
+
+    /**
+     * Each copy goes through another gateway, and one that a later copy overtakes is avoided for a while.
+     *
+     * @param turn consecutive ones go to the gateways in turn, at the first try
+     */
+    <T> T race(String what, int turn, Race race, S3Store.Request<T> request) {
+        Map<Integer, Gateway> byCopy = new ConcurrentHashMap<>();
+        IntFunction<T> send = copy -> persist(what, copy == 0 ? turn : anyTurn(), byCopy.values(), gateway -> {
+            byCopy.put(copy, gateway);
+            race.setWaitingForStore(true);
             try {
-                return request.send(gateway.client());
+                T answer = request.send(gateway.client());
+                IntStream.range(0, copy).mapToObj(byCopy::get).forEach(Gateway::shun);
+                return answer;
+            } finally {
+                race.setWaitingForStore(false);
+            }
+        });
+        try {
+            return race.run(send, repeats);
+        } catch (InterruptedException e) {
+            throw interrupted(what, e);
+        }
+    }
+
+    private <T> T persist(String what, int turn, Collection<Gateway> taken, IOFunction<Gateway, T> request) {
+        for (int attempt = 1; ; attempt++) {
+            Gateway gateway = pick(attempt == 1 ? turn : anyTurn(), taken);
+            try {
+                return request.apply(gateway);
             } catch (S3Exception e) {
                 boolean mayLackProvider = e.statusCode() == FORBIDDEN && credentials.isAnonymous() && attempt == 1;
                 if (hasExpired(e) || mayLackProvider) {
@@ -86,7 +147,10 @@ final class Gateways {
                     throw failure(isPassing(e) ? Kind.TRANSIENT : Kind.DATA, what, e);
                 }
             } catch (SdkException | IOException | UncheckedIOException e) {
-                gateway.shunnedUntilNanos = System.nanoTime() + SHUN_TIME.toNanos();
+                if (Thread.currentThread().isInterrupted()) {
+                    throw failure(Kind.TRANSIENT, what, e);
+                }
+                gateway.shun();
                 if (attempt == MAX_ATTEMPTS) {
                     throw failure(Kind.TRANSIENT, what, e);
                 }
@@ -95,12 +159,16 @@ final class Gateways {
         }
     }
 
-    private Gateway pick(int turn) {
+    private Gateway pick(int turn, Collection<Gateway> taken) {
         long now = System.nanoTime();
-        List<Gateway> sound =
-                all.stream().filter(one -> one.shunnedUntilNanos - now <= 0).toList();
-        List<Gateway> choice = sound.isEmpty() ? all : sound;
+        List<Gateway> choice =
+                preferring(preferring(all, one -> !taken.contains(one)), one -> one.shunnedUntilNanos - now <= 0);
         return choice.get(Math.floorMod(turn, choice.size()));
+    }
+
+    private static List<Gateway> preferring(List<Gateway> gateways, Predicate<Gateway> isBetter) {
+        List<Gateway> better = gateways.stream().filter(isBetter).toList();
+        return better.isEmpty() ? gateways : better;
     }
 
     /**
@@ -132,9 +200,13 @@ final class Gateways {
         try {
             Thread.sleep(ThreadLocalRandom.current().nextLong(ceilingMillis / 2, ceilingMillis));
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw failure(Kind.TRANSIENT, what, e);
+            throw interrupted(what, e);
         }
+    }
+
+    private static ReckonException interrupted(String what, InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return failure(Kind.TRANSIENT, what, cause);
     }
 
     private static ReckonException failure(Kind kind, String what, Exception cause) {
@@ -148,6 +220,10 @@ final class Gateways {
 
         Gateway(@Nullable URI endpoint) {
             this.endpoint = endpoint;
+        }
+
+        void shun() {
+            shunnedUntilNanos = System.nanoTime() + SHUN_TIME.toNanos();
         }
 
         synchronized S3Client client() {

@@ -3,12 +3,16 @@ package reckon.s3;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -93,12 +97,13 @@ public final class S3Store {
                 .startAfter(key)
                 .maxKeys(atMost)
                 .build();
-        return objectsOf(folder.bucket(), call("list " + folder, client -> whole(client.listObjectsV2(request))));
+        return objectsOf(
+                folder.bucket(), gateways.race("list " + folder, client -> whole(client.listObjectsV2(request))));
     }
 
     /** Empty if there is no such object. */
     public Optional<Listed> head(S3Address object) {
-        return call("find " + object, client -> {
+        return gateways.race("find " + object, client -> {
             try {
                 HeadObjectResponse head =
                         client.headObject(it -> it.bucket(object.bucket()).key(object.key()));
@@ -155,7 +160,7 @@ public final class S3Store {
         do {
             ListObjectsV2Request request =
                     first.toBuilder().continuationToken(token).build();
-            ListObjectsV2Response page = call(what, client -> whole(client.listObjectsV2(request)));
+            ListObjectsV2Response page = gateways.race(what, client -> whole(client.listObjectsV2(request)));
             all.addAll(contents.apply(page));
             token = page.isTruncated() ? page.nextContinuationToken() : null;
         } while (token != null);
@@ -188,9 +193,18 @@ public final class S3Store {
         });
     }
 
-    /** Empty if there is no such object. The parser need not read to the end. */
+    /** Empty if there is no such object. The parser need not read to the end, and may be called twice at once. */
     public <T> Optional<T> parse(S3Address object, Parser<T> parser) {
-        return call("read " + object, client -> parse(client, object, parser::parse));
+        return gateways.race("read " + object, client -> parse(client, object, parser::parse));
+    }
+
+    /** Returns false if there is no such object. */
+    public boolean download(S3Address object, Path file) {
+        return call(
+                        "read " + object,
+                        client ->
+                                parse(client, object, in -> Files.copy(in, file, StandardCopyOption.REPLACE_EXISTING)))
+                .isPresent();
     }
 
     private static <T> Optional<T> parse(
@@ -206,16 +220,24 @@ public final class S3Store {
 
     /** The object appears whole or not at all. */
     public void upload(Path file, S3Address object) throws IOException {
-        upload(file, object, Gateways.anyTurn());
+        uploads.upload(file, object);
     }
 
-    /** @param turn uploads with consecutive ones go to the gateways in turn */
-    public void upload(Path file, S3Address object, int turn) throws IOException {
-        uploads.upload(file, object, turn);
+    /**
+     * Stores a file under a new name, and returns that. Each try has a name of its own, so one that was given up neither
+     * holds a lock on the object that counts nor replaces it. It may still appear at any time, for the caller to delete.
+     *
+     * @param names of one bucket, and a new one at each call
+     * @param turn uploads with consecutive ones go to the gateways in turn
+     * @param mayRepeat whether the store has room for a second copy of an upload that is late
+     */
+    public S3Address uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat)
+            throws IOException {
+        return uploads.uploadAnew(file, names, turn, mayRepeat);
     }
 
     public void put(S3Address object, byte[] bytes) {
-        uploads.put(object, RequestBody.fromBytes(bytes), Gateways.anyTurn());
+        uploads.put(object, RequestBody.fromBytes(bytes));
     }
 
     /** Returns false if the object exists, which may be the work of this call's own first try. */
@@ -223,7 +245,7 @@ public final class S3Store {
         RequestBody body = RequestBody.fromBytes(bytes);
         PutObjectRequest request =
                 uploads.request(object, body).ifNoneMatch("*").build();
-        return call("write " + object, client -> {
+        return gateways.race("write " + object, client -> {
             try {
                 client.putObject(request, body);
                 return true;

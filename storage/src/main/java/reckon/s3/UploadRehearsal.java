@@ -1,11 +1,11 @@
 package reckon.s3;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
 import java.util.List;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
@@ -26,9 +26,10 @@ final class UploadRehearsal implements SdkHttpClient {
                 new S3Settings(nowhere, "nowhere", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT),
                 new UploadRehearsal());
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
-        RequestBody body = RequestBody.fromBytes(new byte[BYTES]);
+        byte[] body = new byte[BYTES];
+        S3Address object = new S3Address("rehearsal", "table/file");
         for (int i = 0; i < UPLOADS; i++) {
-            uploads.put(new S3Address("rehearsal", "table/" + i), body, i);
+            var _ = uploads.putAnew(() -> new ByteArrayInputStream(body), BYTES, () -> object, i, () -> false);
         }
     }
 

@@ -14,8 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
@@ -36,6 +40,8 @@ final class Uploads {
     static final long PART_BYTES = 128L << 20;
     private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
     private static final int MAX_UPLOADS = 3;
+    /** An upload that sends less than this within the gateways' patience is late. */
+    private static final long HEADWAY_BYTES = 4 << 20;
     /** Tells an upload's object from an older one under its key. */
     private static final String MARK = "reckon-upload";
 
@@ -56,10 +62,50 @@ final class Uploads {
                 .build();
     }
 
-    void upload(Path file, S3Address object, int turn) throws IOException {
+    /** See {@link S3Store#uploadAnew}. A file that goes in parts is not raced, since that would repeat too much. */
+    S3Address uploadAnew(Path file, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat) throws IOException {
+        long size = Files.size(file);
+        if (size > partBytes) {
+            S3Address object = names.get();
+            upload(file, object);
+            return object;
+        }
+        return putAnew(() -> open(file, 0, size), size, names, turn, mayRepeat);
+    }
+
+    S3Address putAnew(
+            Supplier<InputStream> content, long size, Supplier<S3Address> names, int turn, BooleanSupplier mayRepeat) {
+        Race race = new Race(Gateways.PATIENCE.toNanos(), mayRepeat);
+        S3Address first = names.get();
+        PutObjectRequest request = request(first, body(content, size)).build();
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        return gateways.race("write " + first, turn, race, client -> {
+            S3Address object = isFirst.getAndSet(false) ? first : names.get();
+            client.putObject(
+                    request.toBuilder().key(object.key()).build(), body(() -> watched(content.get(), race), size));
+            return object;
+        });
+    }
+
+    private static InputStream watched(InputStream body, Race race) {
+        return new ProxyInputStream(body) {
+            private long bytes;
+
+            @Override
+            protected void afterRead(int count) {
+                bytes += count;
+                if (count < 0 || bytes >= HEADWAY_BYTES) {
+                    bytes = 0;
+                    race.madeHeadway();
+                }
+            }
+        };
+    }
+
+    void upload(Path file, S3Address object) throws IOException {
         long size = Files.size(file);
         if (size <= partBytes) {
-            put(object, body(file, 0, size), turn);
+            put(object, body(file, 0, size));
             return;
         }
         for (int attempt = 1; ; attempt++) {
@@ -74,9 +120,9 @@ final class Uploads {
         }
     }
 
-    void put(S3Address object, RequestBody body, int turn) {
+    void put(S3Address object, RequestBody body) {
         PutObjectRequest request = request(object, body).build();
-        gateways.call("write " + object, turn, client -> client.putObject(request, body));
+        gateways.call("write " + object, client -> client.putObject(request, body));
     }
 
     /** A bucket with Object Lock takes nothing without a checksum. A store that does not know this header ignores it. */
@@ -169,10 +215,12 @@ final class Uploads {
     }
 
     private static RequestBody body(Path file, long position, long length) {
+        return body(() -> open(file, position, length), length);
+    }
+
+    private static RequestBody body(Supplier<InputStream> content, long length) {
         return RequestBody.fromContentProvider(
-                ContentStreamProvider.fromInputStreamSupplier(() -> open(file, position, length)),
-                length,
-                "application/octet-stream");
+                ContentStreamProvider.fromInputStreamSupplier(content), length, "application/octet-stream");
     }
 
     private static InputStream open(Path file, long position, long length) {

@@ -35,7 +35,7 @@ final class FolderStaging implements Staging {
         } catch (IOException e) {
             throw ReckonException.of("create " + folder, e);
         }
-        return new LocalFile(disk, folder.resolve(Names.newFile(attempt)), (path, rows) -> {
+        return new LocalFile(disk, folder.resolve(Names.newFile(attempt)), (path, rows, _) -> {
             disk.sync(path);
             // A committed run names this file, so every name on the way to it must outlast a power loss too.
             Path staging = Objects.requireNonNull(folder.getParent());

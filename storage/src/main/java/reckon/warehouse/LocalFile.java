@@ -2,13 +2,14 @@ package reckon.warehouse;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 
 /** An attempt's file on the local disk. It stays there only if that is where it was made durable. */
 final class LocalFile implements Staging.File {
     interface Finisher {
-        OutputFile finish(Path path, long rows) throws IOException;
+        OutputFile finish(Path path, long rows, BooleanSupplier mayRepeat) throws IOException;
     }
 
     private final Disk disk;
@@ -28,9 +29,9 @@ final class LocalFile implements Staging.File {
     }
 
     @Override
-    public OutputFile finish(long rows) {
+    public OutputFile finish(long rows, BooleanSupplier mayRepeat) {
         try {
-            OutputFile file = finisher.finish(path, rows);
+            OutputFile file = finisher.finish(path, rows, mayRepeat);
             stays = file.location().equals(path.toString());
             return file;
         } catch (IOException e) {

@@ -15,10 +15,9 @@ record S3Staging(S3Store store, S3Layout layout, String runId, Path folder) impl
         } catch (IOException e) {
             throw ReckonException.of("create " + folder, e);
         }
-        String name = Names.newFile(attempt);
-        S3Address object = layout.data(runId).resolve(Names.ofTable(table) + "/" + name);
-        return new LocalFile(Disk.PLAIN, folder.resolve(name), (path, rows) -> {
-            store.upload(path, object, task);
+        S3Address objects = layout.data(runId).resolve(Names.ofTable(table));
+        return new LocalFile(Disk.PLAIN, folder.resolve(Names.newFile(attempt)), (path, rows, mayRepeat) -> {
+            S3Address object = store.uploadAnew(path, () -> objects.resolve(Names.newFile(attempt)), task, mayRepeat);
             return Tail.describe(path, table, object.toString(), rows);
         });
     }

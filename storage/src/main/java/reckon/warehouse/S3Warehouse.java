@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -27,10 +26,14 @@ final class S3Warehouse implements Warehouse {
 
     private final S3Store store;
     private final S3Layout layout;
-    /** A published run's files stay for good, so each is looked through only once in the life of a process. */
-    private final Set<String> tidiedRunIds = ConcurrentHashMap.newKeySet();
+    private final Sweeps sweeps;
 
     S3Warehouse(S3Store store, S3Layout layout) {
+        this(store, layout, new Sweeps(System::nanoTime));
+    }
+
+    S3Warehouse(S3Store store, S3Layout layout, Sweeps sweeps) {
+        this.sweeps = sweeps;
         this.store = store;
         this.layout = layout;
     }
@@ -111,24 +114,29 @@ final class S3Warehouse implements Warehouse {
     public void collect(Function<String, RunFate> fateOfRunId) {
         List<String> ended = store.listFolders(layout.data()).stream()
                 .filter(runId -> !runId.equals(Records.FOLDER))
-                .filter(runId -> !tidiedRunIds.contains(runId) && fateOfRunId.apply(runId) != RunFate.OPEN)
+                .filter(runId -> sweeps.isDue(runId) && fateOfRunId.apply(runId) != RunFate.OPEN)
                 .toList();
         if (ended.isEmpty()) {
             return;
         }
-        Map<String, String> keysByRunId =
-                receipts().stream().collect(toMap(Receipt::runId, Receipt::key, (one, _) -> one));
+        Map<String, Receipt> byRunId = receipts().stream().collect(toMap(Receipt::runId, one -> one, (one, _) -> one));
         for (String runId : ended) {
-            String key = keysByRunId.get(runId);
-            if (key != null) {
-                find(key).ifPresent(run -> tidy(runId, run.files()));
-                tidiedRunIds.add(runId);
-            } else if (fateOfRunId.apply(runId) == RunFate.FAILED) {
+            Receipt receipt = byRunId.get(runId);
+            if (receipt == null ? fateOfRunId.apply(runId) == RunFate.FAILED : hasNoFiles(receipt)) {
                 tidy(runId, List.of());
-            } else {
-                tidiedRunIds.add(runId);
+                continue;
             }
+            if (receipt != null) {
+                find(receipt.key())
+                        .filter(run -> run.receipt().runId().equals(runId))
+                        .ifPresent(run -> tidy(runId, run.files()));
+            }
+            sweeps.putOff(runId);
         }
+    }
+
+    private static boolean hasNoFiles(Receipt receipt) {
+        return receipt.retention() == Retention.RETIRED || receipt.retention() == Retention.VOID;
     }
 
     /** Nobody reads waste, so a store that forbids deletion only keeps more than it needs. */
@@ -140,7 +148,7 @@ final class S3Warehouse implements Warehouse {
                 throw e;
             }
             LOG.warn("Unused files stay in {}: {}", layout.data(runId), e.getMessage());
-            tidiedRunIds.add(runId);
+            sweeps.putOff(runId);
         }
     }
 

@@ -1,6 +1,7 @@
 package reckon.warehouse;
 
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import reckon.plan.RunSettings;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
@@ -13,8 +14,17 @@ public interface Staging {
         /** A local path that does not exist yet, in a folder that does. */
         Path path();
 
-        /** Makes the written and closed file durable, by syncing or uploading it. */
-        OutputFile finish(long rows);
+        /**
+         * Makes the written and closed file durable, by syncing or uploading it.
+         *
+         * @param mayRepeat whether the store has room for a second copy of an upload that is late
+         */
+        OutputFile finish(long rows, BooleanSupplier mayRepeat);
+
+        /** For a file that is too small to load the store. */
+        default OutputFile finish(long rows) {
+            return finish(rows, () -> true);
+        }
 
         @Override
         void close();

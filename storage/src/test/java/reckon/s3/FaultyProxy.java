@@ -31,7 +31,9 @@ public final class FaultyProxy implements AutoCloseable {
         FLIP_REQUEST,
         /** The store does the work, and the client never learns. */
         LOSE_ANSWER,
-        CUT_ANSWER
+        CUT_ANSWER,
+        /** Takes the whole request, and passes it on only when the proxy is closed. */
+        HOLD
     }
 
     private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
@@ -82,6 +84,9 @@ public final class FaultyProxy implements AutoCloseable {
             }
             Matcher length = LENGTH.matcher(head);
             byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
+            if (fault == Fault.HOLD) {
+                closed.await();
+            }
             if (fault == Fault.FLIP_REQUEST && body.length > 0) {
                 body[body.length / 2] ^= 1;
             }
@@ -89,7 +94,7 @@ public final class FaultyProxy implements AutoCloseable {
             int sent = switch (fault) {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
-                case NONE, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST -> answer.length;
+                case NONE, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

@@ -40,7 +40,9 @@ class S3StoreTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NONE", "HOLD"})
     void everyOtherRequestFailsAndNothingIsLost(Fault fault) throws IOException {
         byte[] bytes = randomBytes(100_000);
         S3Address object = bucket.resolve("a b/c+d%.parquet");
@@ -92,7 +94,7 @@ class S3StoreTest {
         try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 2 ? Fault.CUT_REQUEST : Fault.NONE)) {
             Gateways gateways = new Gateways(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
             new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, 5 << 20)
-                    .upload(Files.write(folder.resolve("file"), bytes), bucket.resolve("parts"), 0);
+                    .upload(Files.write(folder.resolve("file"), bytes), bucket.resolve("parts"));
             assertThat(proxy.requests).hasValue(1 + 3 + 1 + 1);
         }
         assertThat(contents("parts")).isEqualTo(bytes);

@@ -39,7 +39,7 @@ class UploadsTest {
         })) {
             S3Store store = new S3Store(server.settings());
             store.create(OBJECT, new byte[] {'a'});
-            store.upload(Files.writeString(folder.resolve("file"), "a"), OBJECT, 0);
+            store.upload(Files.writeString(folder.resolve("file"), "a"), OBJECT);
             uploadInTwoParts(server);
         }
         String md5 = "DMF1ucDxtqgxw5niaXcmYQ==";
@@ -85,7 +85,7 @@ class UploadsTest {
                                 .rule(rule -> rule.defaultRetention(
                                         keep -> keep.mode("GOVERNANCE").days(1))))));
         S3Address object = new S3Address("locked", "in/a\u0001 b+%41/c\u001b\r.csv");
-        store.upload(Files.writeString(folder.resolve("file"), "rows"), object, 0);
+        store.upload(Files.writeString(folder.resolve("file"), "rows"), object);
 
         assertThat(store.list("locked", "in/a\u0001"))
                 .containsExactly(store.head(object).orElseThrow());
@@ -95,7 +95,7 @@ class UploadsTest {
 
     private void uploadInTwoParts(MockStore server) throws IOException {
         new Uploads(new Gateways(server.settings()), S3Settings.DEFAULT_TIMEOUT, 1)
-                .upload(Files.writeString(folder.resolve("parts"), "aa"), OBJECT, 0);
+                .upload(Files.writeString(folder.resolve("parts"), "aa"), OBJECT);
     }
 
     private static boolean begins(URI request) {

@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Publication;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.FaultyProxy;
@@ -107,6 +111,37 @@ class S3WarehouseTest extends WarehouseContract {
                     .hasMessageContaining("holds run run-1");
         }
         assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    @Timeout(60)
+    void uploadThatLandsAfterPublicationAndCollectionChangesNothingAndIsCollected() throws Exception {
+        AtomicLong clockNanos = new AtomicLong();
+        Warehouse warehouse = new S3Warehouse(store, layout, new Sweeps(clockNanos::get));
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 0 ? Fault.HOLD : Fault.NONE)) {
+            S3Store slow = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+            warehouse.publish(stageRun(new S3Staging(slow, layout, "run-1", scratch), "run-1", "night"));
+            warehouse.collect(_ -> RunFate.PUBLISHED);
+        }
+        while (staged().size() == stagedForGood().size()) {
+            Thread.sleep(10);
+        }
+        assertThat(visible()).isEqualTo(WHOLE);
+
+        clockNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+        warehouse.collect(_ -> RunFate.PUBLISHED);
+        assertThat(staged()).isEqualTo(stagedForGood());
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void uploadThatLandsAfterRetirementIsCollected() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().publish(run);
+        warehouse().retire(run.receipt().with(Retention.RETIRED));
+        stage(staging("run-1"), "lines", "late");
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        assertThat(staged()).isEmpty();
     }
 
     @Test
