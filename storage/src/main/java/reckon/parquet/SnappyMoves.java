@@ -4,9 +4,11 @@ import static jdk.incubator.vector.VectorOperators.AND;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ULT;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -15,7 +17,8 @@ import jdk.incubator.vector.VectorSpecies;
  * vector at a time, so nothing waits for the tag before it, and nothing branches on a tag's kind or size (see
  * journal/sparse-snappy.md). It can only be used once the {@link VectorApi} is loaded.
  *
- * <p>The loops pass no vector to a method of ours, since the compiler would put it on the heap. They make their
+ * <p>The loops pass no vector to a method of ours, since the compiler would put it on the heap. It would do the same to
+ * one that is carried from round to round and has {@code add} called on it, so those are arguments. They make their
  * constants themselves, since it would load a field's again in every round.
  */
 final class SnappyMoves {
@@ -24,34 +27,40 @@ final class SnappyMoves {
     /** A stretch is a whole number of these, and one more must follow it. No vector is wider. */
     static final int BLOCK_BYTES = 64;
     /** With its lists, a stretch of this size fits the processor's first cache. */
-    static final int STRETCH_BYTES = 32 * BLOCK_BYTES;
+    static final int STRETCH_BYTES = 64 * BLOCK_BYTES;
 
     private static final VectorSpecies<Byte> BYTES =
             ByteVector.SPECIES_PREFERRED.length() > BLOCK_BYTES ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
     private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
     private static final int LANES = BYTES.length();
-    private static final int WORDS = INTS.length();
+    /** A tag has two bytes or more, so no more start in a vector of bytes. */
+    private static final int TAGS = SHORTS.length();
     /** A longer one has its length outside the tag, or can pass over a whole vector. */
     private static final int LONGEST_LITERAL = Math.min(60, LANES - 1);
 
     private static final int LONGEST_MOVE = Math.min(MOVE_BYTES, LONGEST_LITERAL);
     private static final int MOST_TAGS = STRETCH_BYTES / 2 + BLOCK_BYTES;
-    /** One sum counts the bytes written in its low bits, and those read above them. */
-    private static final int READ_SHIFT = 18;
+    /** Moves are worked out in pairs, so their lists have those of the even tags first, and the others from here on. */
+    private static final int ODD = MOST_TAGS / 2;
 
     private final byte[] output;
     private final int outputStart;
     /** Where the stretch is copied to, at the end of the output's array, so that a literal is a move as a copy is. */
     private final int literals;
-    /** Four bytes for each tag, from the tag on. */
-    private final byte[] tags = new byte[Integer.BYTES * MOST_TAGS];
-    /** By tag: where its bytes come from. If a move will not do, the complement of where a literal's would. */
-    private final int[] sources = new int[MOST_TAGS];
-    /** By tag, and after the last: where its bytes go. */
-    private final int[] targets = new int[MOST_TAGS];
 
+    /** In the low byte. */
+    private final short[] tags = new short[MOST_TAGS];
+    /** By tag: the two bytes after it. */
+    private final short[] offsets = new short[MOST_TAGS];
+    /** By tag, and after the last: where in the stretch it is. */
+    private final short[] places = new short[MOST_TAGS];
+    /** For each vector of tags, a bit for those that are long, overlap their source or are far. */
+    private final int[] misfits = new int[MOST_TAGS / TAGS];
+
+    private final int[] sources = new int[MOST_TAGS];
+    private final int[] targets = new int[MOST_TAGS];
     private int count;
-    private int foundBytes;
 
     SnappyMoves(byte[] output, int outputStart) {
         this.output = output;
@@ -64,14 +73,13 @@ final class SnappyMoves {
         return (tag & 3) == 0 ? (tag & 0xff) >> 2 < LONGEST_LITERAL : (tag & 3) != 3;
     }
 
-    /** Lists the tags that start in a stretch. Returns false if they would write too far, and must not be moved. */
+    /** Lists the tags that start in a stretch. Returns false if any reaches outside the page, and none may be moved. */
     boolean list(byte[] input, int start, int length, int written, int outputEnd) {
         find(input, start, length);
-        plan(written);
-        if (targets[count] > Math.min(outputEnd, literals - MOVE_BYTES)) {
+        if (!plan(written) || target(count) > Math.min(outputEnd, literals - MOVE_BYTES)) {
             return false;
         }
-        System.arraycopy(input, start, output, literals, foundBytes);
+        System.arraycopy(input, start, output, literals, places[count]);
         return true;
     }
 
@@ -79,13 +87,16 @@ final class SnappyMoves {
         return count;
     }
 
-    /** Where in the stretch a tag is at which {@link #move} stopped. */
     int place(int tag) {
-        return tag == count ? foundBytes : ~sources[tag] - literals - 1;
+        return places[tag];
     }
 
     int target(int tag) {
-        return targets[tag];
+        return targets[slot(tag)];
+    }
+
+    private static int slot(int tag) {
+        return (tag >> 1) + (tag & 1) * ODD;
     }
 
     /**
@@ -93,108 +104,148 @@ final class SnappyMoves {
      * that table up in itself doubles its steps, and the nth tag is reached by the steps that make up n.
      */
     private void find(byte[] input, int start, int length) {
-        byte[] tags = this.tags;
+        short[] tags = this.tags;
+        short[] offsets = this.offsets;
+        short[] places = this.places;
         ByteVector lane = ByteVector.zero(BYTES).addIndex(1);
         ByteVector following = lane.add((byte) 1);
         ByteVector beyond = lane.add((byte) LANES);
-        ByteVector byteOfWord = lane.and((byte) 3);
-        VectorMask<Byte> one = lane.and((byte) 4).eq((byte) 4);
-        VectorMask<Byte> two = lane.and((byte) 8).eq((byte) 8);
-        VectorMask<Byte> four = lane.and((byte) 16).eq((byte) 16);
-        VectorMask<Byte> eight = lane.and((byte) 32).eq((byte) 32);
+        ByteVector byteOfOffset = lane.and((byte) 1).add((byte) 1);
+        VectorMask<Byte> one = lane.and((byte) 2).eq((byte) 2);
+        VectorMask<Byte> two = lane.and((byte) 4).eq((byte) 4);
+        VectorMask<Byte> four = lane.and((byte) 8).eq((byte) 8);
+        VectorMask<Byte> eight = lane.and((byte) 16).eq((byte) 16);
+        VectorMask<Byte> sixteen = lane.and((byte) 32).eq((byte) 32);
         ByteVector entry = ByteVector.zero(BYTES);
-        int filled = 0;
-        for (int base = start; base < start + length; base += LANES) {
-            ByteVector bytes = ByteVector.fromArray(BYTES, input, base);
-            ByteVector after = ByteVector.fromArray(BYTES, input, base + LANES);
+        int found = 0;
+        for (int base = 0; base < length; base += LANES) {
+            ByteVector bytes = ByteVector.fromArray(BYTES, input, start + base);
+            ByteVector after = ByteVector.fromArray(BYTES, input, start + base + LANES);
             ByteVector kind = bytes.and((byte) 3);
             ByteVector size =
                     bytes.reinterpretAsInts().lanewise(LSHR, 2).and(0x3f3f3f3f).reinterpretAsBytes();
             ByteVector steps = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
-            ByteVector first = entry.blend(entry.selectFrom(steps), one);
+            ByteVector at = entry.blend(entry.selectFrom(steps), one);
             steps = steps.selectFrom(steps, beyond);
-            first = first.blend(first.selectFrom(steps, beyond), two);
+            at = at.blend(at.selectFrom(steps, beyond), two);
             steps = steps.selectFrom(steps, beyond);
-            if (WORDS > 4) {
-                first = first.blend(first.selectFrom(steps, beyond), four);
+            at = at.blend(at.selectFrom(steps, beyond), four);
+            steps = steps.selectFrom(steps, beyond);
+            if (TAGS > 8) {
+                at = at.blend(at.selectFrom(steps, beyond), eight);
                 steps = steps.selectFrom(steps, beyond);
             }
-            if (WORDS > 8) {
-                first = first.blend(first.selectFrom(steps, beyond), eight);
+            if (TAGS > 16) {
+                at = at.blend(at.selectFrom(steps, beyond), sixteen);
                 steps = steps.selectFrom(steps, beyond);
             }
-            // A tag has two bytes or more, so two vectors of words hold them all.
-            ByteVector second = first.selectFrom(steps, beyond);
-            entry = entry.selectFrom(steps.selectFrom(steps, beyond)).and((byte) (LANES - 1));
-            first.add(byteOfWord).selectFrom(bytes, after).intoArray(tags, filled);
-            second.add(byteOfWord).selectFrom(bytes, after).intoArray(tags, filled + LANES);
-            filled +=
-                    first.lt((byte) LANES).trueCount() + second.lt((byte) LANES).trueCount();
+            entry = entry.selectFrom(steps).and((byte) (LANES - 1));
+            at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
+            at.add(byteOfOffset).selectFrom(bytes, after).reinterpretAsShorts().intoArray(offsets, found);
+            at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
+            found += at.lt((byte) LANES).trueCount() >> 1;
         }
-        count = filled / Integer.BYTES;
-        foundBytes = length + entry.lane(0);
+        count = found;
+        // What follows the last tag is planned too, as harmless literals.
+        ShortVector.zero(SHORTS).intoArray(tags, found);
+        places[found] = (short) (length + entry.lane(0));
     }
 
-    /** Sums the tags' sizes, and marks those that are long, overlap their source, reach before the output or are far. */
-    private void plan(int written) {
-        byte[] tags = this.tags;
+    /** Sums the tags' sizes, and marks the misfits. Returns false if a copy reaches before the page. */
+    private boolean plan(int written) {
+        short[] tags = this.tags;
+        short[] offsets = this.offsets;
+        short[] places = this.places;
+        int[] misfits = this.misfits;
         int[] sources = this.sources;
         int[] targets = this.targets;
         int count = this.count;
-        int outputStart = this.outputStart;
-        int literals = this.literals;
+        int firstLiteral = literals + 1;
         IntVector lane = IntVector.zero(INTS).addIndex(1);
         IntVector oneBack = lane.sub(1);
         IntVector twoBack = lane.sub(2);
         IntVector fourBack = lane.sub(4);
         IntVector eightBack = lane.sub(8);
-        IntVector before = IntVector.zero(INTS);
-        for (int i = 0; i <= count; i += WORDS) {
-            IntVector tag = ByteVector.fromArray(BYTES, tags, Integer.BYTES * i).reinterpretAsInts();
-            IntVector kind = tag.and(3);
-            VectorMask<Integer> literal = kind.eq(0);
-            VectorMask<Integer> near = kind.eq(1);
-            IntVector size = tag.lanewise(LSHR, 2).and(63);
-            IntVector length = size.lanewise(AND, 7, near).add(3, near).add(1);
-            IntVector offset = tag.lanewise(LSHR, 8);
-            IntVector nearDistance = offset.and(0xff).or(tag.lanewise(LSHL, 3).and(0x700));
-            IntVector distance = offset.and(0xffff).blend(nearDistance, near);
-            IntVector own = kind.blend(length, literal)
-                    .add(1)
-                    .lanewise(LSHL, READ_SHIFT)
-                    .or(length);
-            IntVector sum = own.add(oneBack.selectFrom(own), oneBack.compare(GE, 0));
+        IntVector before = IntVector.broadcast(INTS, written);
+        IntVector lowest = before;
+        for (int i = 0; i <= count; i += TAGS) {
+            ShortVector tag = ShortVector.fromArray(SHORTS, tags, i);
+            ShortVector offset = ShortVector.fromArray(SHORTS, offsets, i);
+            ShortVector kind = tag.and((short) 3);
+            VectorMask<Short> literal = kind.eq((short) 0);
+            VectorMask<Short> near = kind.eq((short) 1);
+            ShortVector size = tag.lanewise(LSHR, 2).and((short) 63);
+            ShortVector length =
+                    size.lanewise(AND, (short) 7, near).add((short) 3, near).add((short) 1);
+            ShortVector distance = offset.blend(
+                    offset.and((short) 0xff).or(tag.lanewise(LSHL, 3).and((short) 0x700)), near);
+            misfits[i / TAGS] = (int) distance.blend(length, literal)
+                    .compare(ULT, length)
+                    .or(length.compare(GE, (short) (LONGEST_MOVE + 1)))
+                    .or(kind.eq((short) 3))
+                    .toLong();
+
+            IntVector evenLength = length.reinterpretAsInts().and(0xffff);
+            IntVector both = length.reinterpretAsInts().lanewise(LSHR, 16).add(evenLength);
+            IntVector sum = both.add(oneBack.selectFrom(both), oneBack.compare(GE, 0));
             sum = sum.add(twoBack.selectFrom(sum), twoBack.compare(GE, 0));
             sum = sum.add(fourBack.selectFrom(sum), fourBack.compare(GE, 0));
             sum = sum.add(eightBack.selectFrom(sum), eightBack.compare(GE, 0));
-            IntVector start = sum.sub(own).add(before);
-            before = before.add(IntVector.broadcast(INTS, WORDS - 1).selectFrom(sum));
-            IntVector target = start.and((1 << READ_SHIFT) - 1).add(written);
-            IntVector place = start.lanewise(LSHR, READ_SHIFT).add(literals + 1);
-            IntVector source = target.sub(distance).blend(place, literal);
-            IntVector faults = distance.blend(length, literal)
-                    .min(LONGEST_MOVE)
-                    .sub(length)
-                    .or(source.sub(outputStart))
-                    .or(IntVector.broadcast(INTS, 2).sub(kind));
-            source.blend(place.not(), faults.lt(0)).intoArray(sources, i);
-            target.intoArray(targets, i);
+            IntVector evenTarget = sum.sub(both).add(before);
+            IntVector oddTarget = evenTarget.add(evenLength);
+            before = IntVector.broadcast(INTS, TAGS / 2 - 1).selectFrom(sum).add(before);
+
+            IntVector kinds = kind.reinterpretAsInts();
+            IntVector ways = distance.blend(ShortVector.fromArray(SHORTS, places, i), literal)
+                    .reinterpretAsInts();
+            IntVector evenWay = ways.and(0xffff);
+            IntVector oddWay = ways.lanewise(LSHR, 16);
+            IntVector evenSource = evenTarget
+                    .sub(evenWay)
+                    .blend(evenWay.add(firstLiteral), kinds.and(3).eq(0));
+            IntVector oddSource = oddTarget.sub(oddWay).blend(oddWay.add(firstLiteral), kinds.lt(1 << 16));
+            lowest = evenSource.min(oddSource).min(lowest);
+            evenSource.intoArray(sources, i >> 1);
+            oddSource.intoArray(sources, ODD + (i >> 1));
+            evenTarget.intoArray(targets, i >> 1);
+            oddTarget.intoArray(targets, ODD + (i >> 1));
         }
+        return IntVector.broadcast(INTS, outputStart - 1).lt(lowest).allTrue();
     }
 
     /** Makes the moves from one tag on. Returns the first that needs more than a move, or {@link #count}. */
     int move(int from) {
+        int end = firstMisfit(from);
+        if ((from & 1) == 1 && from < end) {
+            move(output, sources[slot(from)], target(from));
+        }
+        movePairs((from + 1) >> 1, end >> 1);
+        if ((end & 1) == 1 && from < end) {
+            move(output, sources[end >> 1], targets[end >> 1]);
+        }
+        return end;
+    }
+
+    private int firstMisfit(int from) {
+        int vector = from / TAGS;
+        int bits = misfits[vector] & (-1 << (from % TAGS));
+        while (bits == 0 && vector < count / TAGS) {
+            bits = misfits[++vector];
+        }
+        return bits == 0 ? count : vector * TAGS + Integer.numberOfTrailingZeros(bits);
+    }
+
+    private void movePairs(int from, int to) {
         byte[] output = this.output;
         int[] sources = this.sources;
         int[] targets = this.targets;
-        int count = this.count;
-        for (int i = from; i < count; i++) {
-            int source = sources[i];
-            if (source < 0) {
-                return i;
-            }
-            ByteVector.fromArray(ByteVector.SPECIES_128, output, source).intoArray(output, targets[i]);
+        for (int pair = from; pair < to; pair++) {
+            move(output, sources[pair], targets[pair]);
+            move(output, sources[ODD + pair], targets[ODD + pair]);
         }
-        return count;
+    }
+
+    private static void move(byte[] output, int source, int target) {
+        ByteVector.fromArray(ByteVector.SPECIES_128, output, source).intoArray(output, target);
     }
 }

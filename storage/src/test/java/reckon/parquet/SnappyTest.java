@@ -164,7 +164,7 @@ class SnappyTest {
         byte[] input = new byte[5 + stored.length + random.nextInt(3) * 100];
         System.arraycopy(stored, 0, input, 5, stored.length);
         byte[] before = {1, 2, 3};
-        byte[] target = Arrays.copyOf(before, 3 + length + random.nextInt(5) * 1000);
+        byte[] target = Arrays.copyOf(before, 3 + length + random.nextInt(5) * SnappyMoves.STRETCH_BYTES / 2);
         ByteCursor cursor = new ByteCursor(input, 5, 5 + stored.length);
         if (Snappy.decompress(cursor, target, 3, length, way == Way.NUMBERS, way == Way.VECTORS) != length) {
             throw new MalformedParquetException("it has another length");
