@@ -75,7 +75,10 @@ final class SampleTable {
         sample.places = sample.<String>query(
                         "coalesce(string_agg(chr(65 + \"reckon place\"), ''), '')" + lengths, "*", row -> {
                             row.next();
-                            for (int i = 0; i < texts.size(); i++) {
+                            // A sample without rows has no mean, and the driver would give NaN for it.
+                            for (int i = 0;
+                                    i < texts.size() && !row.getString(1).isEmpty();
+                                    i++) {
                                 sample.textBytes.put(texts.get(i), row.getDouble(i + 2));
                             }
                             return row.getString(1);

@@ -22,7 +22,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
     static final int MOST_TRIES = 10;
 
     /** A worker whose report is still under way looks busy. This makes that rare, and {@link #hadFinished} tells. */
-    private static final int REPORTS_ARRIVE_MILLIS = 200;
+    static final int REPORTS_ARRIVE_MILLIS = 200;
 
     static Caught atProgress(Trial trial, Job job, double progress) {
         return atProgress(trial, job, trial.input, progress);
@@ -119,7 +119,7 @@ record Caught(Trial trial, Job job, Clients.Submission submission, String runId,
         throw new AssertionError("no run of " + first + " could be caught, so the fault never fired");
     }
 
-    private static Stream<Node> busy(Trial trial, Client client, String key) {
+    static Stream<Node> busy(Trial trial, Client client, String key) {
         List<String> running = begun(client, key)
                 .filter(attempt -> attempt.endMillis() < 0)
                 .map(RunDetail.Attempt::worker)
