@@ -56,6 +56,12 @@ duckdb.execute(
     f" TO '{path('rare-types/a')}'"
 )
 
+for file, unit, names in [("a", "s", ["kg", "KG"]), ("b", "us", ["KG", "kg"])]:
+    columns = [pa.array([1 if file == "a" else 2]), pa.array([90], pa.duration(unit))]
+    columns += [pa.array([7], pa.duration("ms")), pa.array([2]), pa.array([3])]
+    table = pa.table(columns, ["id", "took", "waited", *names])
+    pq.write_table(table, path(f"disagreeing/{file}"))
+
 spark = (
     SparkSession.builder.master("local[1]")
     .config("spark.ui.enabled", "false")

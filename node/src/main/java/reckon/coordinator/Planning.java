@@ -69,8 +69,9 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
-            try (SampledStatistics statistics =
-                    laps.time("samples", () -> SampledStatistics.open(ReadFields.of(pipeline), samples::of))) {
+            List<Source> read = ReadFields.of(pipeline);
+            catalog.check(pipeline, read);
+            try (SampledStatistics statistics = laps.time("samples", () -> SampledStatistics.open(read, samples::of))) {
                 return laps.time("planning", () -> work.apply(new Planning(pipeline, statistics, options)));
             }
         }

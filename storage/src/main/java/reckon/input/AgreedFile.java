@@ -3,10 +3,13 @@ package reckon.input;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyedFile;
 import reckon.plan.ReckonException;
@@ -45,8 +48,21 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
                 .toList();
     }
 
+    boolean hasRows() {
+        return file.rows() > 0;
+    }
+
+    /** For each layout the first file with rows, and the first without. */
+    static List<AgreedFile> examples(List<AgreedFile> files) {
+        Set<Layout> withRows = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Layout> without = Collections.newSetFromMap(new IdentityHashMap<>());
+        return files.stream()
+                .filter(file -> (file.hasRows() ? withRows : without).add(file.layout))
+                .toList();
+    }
+
     private static Layout withoutCounts(Layout layout) {
-        return layout.withFields(field -> new Layout.Field(field.name(), field.type(), Math.min(1, field.votes()), 0));
+        return layout.withFields(field -> field.withCounts(Math.min(1, field.votes()), 0));
     }
 
     private static final class Copies {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -18,6 +19,8 @@ import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.input.csv.CsvSource;
+import reckon.input.csv.TextReason;
+import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -32,6 +35,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
     private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
+    private final Map<SourceSpec, Map<String, String>> conflicts = new HashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
@@ -109,6 +113,31 @@ public final class Catalog implements AutoCloseable {
         return CsvHints.ofBinding(failure, sql, csv.values());
     }
 
+    /**
+     * Refuses a pipeline that would take a column for something else than the files hold.
+     *
+     * @param read its sources, with only the fields that it reads
+     */
+    public synchronized void check(Pipeline pipeline, List<Source> read) {
+        for (Source source : read) {
+            for (Source.Field field : source.fields()) {
+                String conflict =
+                        conflicts.getOrDefault(source.spec(), Map.of()).get(Layout.keyOf(field.name()));
+                if (conflict != null) {
+                    throw new ReckonException(ReckonException.Kind.DATA, conflict);
+                }
+            }
+        }
+        if (!csv.isEmpty()) {
+            new TextOrders((source, column) -> Optional.ofNullable(
+                                    csv.get(pipeline.sources().get(source).spec()))
+                            .map(files -> files.reasonsForText().get(column))
+                            .filter(reason -> reason.content() == TextReason.Content.VALUES)
+                            .map(reason -> reason.sentence(column)))
+                    .refuseIn(pipeline);
+        }
+    }
+
     private Source admitRejects(SourceSpec spec) {
         boolean stores = new ReadOptions(spec.rejecting(), database).flag("store_rejects", false);
         List<AgreedFile> files =
@@ -141,13 +170,20 @@ public final class Catalog implements AutoCloseable {
             return new Source(
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
         }
+        if (!spec.published()) {
+            Conflicts.refuseCopies(files);
+        }
+        conflicts.put(
+                spec,
+                Conflicts.ofColumns(AgreedFile.examples(files).stream()
+                        .filter(AgreedFile::hasRows)
+                        .toList()));
         List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
-            CsvAdmission admission = new CsvAdmission(files, fields);
-            admission.check(options);
+            CsvAdmission admission = new CsvAdmission(files, fields, options);
             csv.put(spec, admission);
             CsvHints.keep(admission, dialect);
             files = admission.files();

@@ -1,37 +1,54 @@
 package reckon.input;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import reckon.input.csv.CsvSource;
+import reckon.input.csv.TextReason;
+import reckon.input.csv.TextReason.Content;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Sql;
 
-/**
- * The CSV files of one source, once its columns are settled.
- *
- * @param surveyed as the sites described them
- */
-record CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields) {
-    void check(ReadOptions options) {
-        Set<Layout> withRecords = Collections.newSetFromMap(new IdentityHashMap<>());
-        Set<Layout> without = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<CsvSource.Example> examples = new ArrayList<>();
-        for (AgreedFile file : surveyed) {
-            boolean hasRecords = file.file().rows() > 0;
-            if ((hasRecords ? withRecords : without).add(file.layout())) {
-                examples.add(new CsvSource.Example(file.file().path(), file.layout(), hasRecords));
-            }
-        }
-        CsvSource.check(examples, options);
+/** The CSV files of one source, once its columns are settled. */
+final class CsvAdmission {
+    private final List<AgreedFile> surveyed;
+    private final List<Source.Field> fields;
+    private final Map<String, TextReason> reasons = new LinkedHashMap<>();
+
+    /** @param surveyed as the sites described them */
+    CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options) {
+        this.surveyed = surveyed;
+        this.fields = fields;
+        CsvSource.check(
+                AgreedFile.examples(surveyed).stream()
+                        .map(file -> new CsvSource.Example(file.file().path(), file.layout(), file.hasRows()))
+                        .toList(),
+                options);
+        Map<String, List<Layout.Field>> votes = CsvVoters.votesOf(surveyed);
+        fields.stream()
+                .filter(field -> field.type().equals(Type.VARCHAR))
+                .forEach(field -> reasonOf(votes.getOrDefault(Layout.keyOf(field.name()), List.of()))
+                        .ifPresent(reason -> reasons.put(field.name(), reason)));
+    }
+
+    /** Codes in one file show what the column is. Words alone are strays if another file has only numbers. */
+    private static Optional<TextReason> reasonOf(List<Layout.Field> votes) {
+        boolean typed = votes.stream().anyMatch(vote -> !vote.type().equals(Type.VARCHAR));
+        List<Content> ranks = List.of(Content.CODES, Content.VALUES, Content.WORDS, Content.NOTHING);
+        return votes.stream()
+                .map(Layout.Field::whyText)
+                .filter(Objects::nonNull)
+                .min(Comparator.comparingInt(reason -> ranks.indexOf(reason.content())))
+                .map(reason -> typed && reason.content() == Content.WORDS
+                        ? new TextReason(Content.VALUES, reason.fact())
+                        : reason);
     }
 
     /** As a scan of their rows needs them. */
@@ -61,20 +78,8 @@ record CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields) {
                 + " are " + Sql.commas(fields, field -> Sql.identifier(field.name())) + ".";
     }
 
-    /** For the columns that were detected as text: by name, the value that made them so. */
-    Map<String, String> reasonsForText() {
-        Map<String, String> reasons = new LinkedHashMap<>();
-        fields.stream()
-                .filter(field -> field.type().equals(Type.VARCHAR))
-                .forEach(field -> surveyed.stream()
-                        .flatMap(file ->
-                                Stream.ofNullable(file.layout().options().get(Layout.keyOf(field.name()))))
-                        .reduce((first, later) -> first.isEmpty() ? later : first)
-                        .ifPresent(reason -> reasons.put(
-                                field.name(),
-                                reason.isEmpty()
-                                        ? surveyed.getFirst().file().path() + " has no value in it"
-                                        : reason)));
+    /** By name, for the columns that were detected as text. */
+    Map<String, TextReason> reasonsForText() {
         return reasons;
     }
 }

@@ -7,30 +7,26 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import reckon.input.csv.TextReason;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
-import reckon.sql.Sql;
 
 /** SQL sees only names and types, so for its errors this finds the cause in the CSV files that gave them. */
 public final class CsvHints {
     private static final Pattern UNKNOWN_COLUMN =
             Pattern.compile("(?i)column.*(not found|does not exist)|not have a column");
-    /** A column that starts with a word is the least likely to be meant as another type. */
-    private static final Pattern PLAIN_TEXT = Pattern.compile(": line [12] has '\\D*'$");
-
     private static final Pattern LINE = Pattern.compile(":(\\d{1,9}): ");
     private static final int MAX_HINTS = 3;
     /** Starts the keys of {@link Source#dialect} that say why a column is text. */
     private static final String REASON = "text.";
 
-    private static final String ADVICE =
-            "Declare the type with the option types, and say how values are written with nullstr,"
-                    + " decimal_separator, thousands or dateformat.";
+    static final String ADVICE = "Declare the type with the option types, and say how values are written with nullstr,"
+            + " decimal_separator, thousands or dateformat.";
 
     private CsvHints() {}
 
     static void keep(CsvAdmission source, Map<String, String> dialect) {
-        source.reasonsForText().forEach((column, reason) -> dialect.put(REASON + column, reason));
+        source.reasonsForText().forEach((column, reason) -> dialect.put(REASON + column, reason.sentence(column)));
     }
 
     /** A task's failure. If it is a cast of the very value that made a column text, with that value's place. */
@@ -40,10 +36,10 @@ public final class CsvHints {
         return sources.stream()
                 .flatMap(source -> source.dialect().entrySet().stream())
                 .filter(entry -> entry.getKey().startsWith(REASON) && message.contains("Conversion Error"))
-                .filter(entry -> quoted.contains(entry.getValue().replaceFirst("(?s).*?: line \\d+ has ", "")))
+                .filter(entry ->
+                        quoted.contains(entry.getValue().replaceFirst("(?s).*?: line \\d+ has (.*)\\. ", "$1")))
                 .findFirst()
-                .map(entry -> sentence(entry.getKey().substring(REASON.length()), entry.getValue()))
-                .map(hint -> with(failure, hint + ADVICE))
+                .map(entry -> with(failure, entry.getValue() + ADVICE))
                 .orElse(failure);
     }
 
@@ -65,24 +61,19 @@ public final class CsvHints {
         return new ReckonException(failure.kind(), cause + (cause.matches("(?s).*[.!]") ? " " : ". ") + hints, failure);
     }
 
-    private static String sentence(String column, String reason) {
-        return "The column " + Sql.identifier(column) + " is text, since " + reason + ". ";
-    }
-
     /** Those that the pipeline mentions, the nearest to the line of the error first. */
     private static String textColumns(String message, String sql, Collection<CsvAdmission> sources) {
         Matcher place = LINE.matcher(message);
         int line = place.find() ? Integer.parseInt(place.group(1)) - 1 : 0;
         List<String> lines = sql.lines().toList();
-        Comparator<Map.Entry<String, String>> nearest =
+        Comparator<Map.Entry<String, TextReason>> nearest =
                 Comparator.comparingInt(column -> distance(column.getKey(), lines, line));
         return sources.stream()
                 .flatMap(source -> source.reasonsForText().entrySet().stream())
-                .sorted(nearest.thenComparing(
-                        column -> PLAIN_TEXT.matcher(column.getValue()).find()))
+                .sorted(nearest.thenComparing(column -> column.getValue().content()))
                 .filter(column -> distance(column.getKey(), lines, line) < Integer.MAX_VALUE)
                 .limit(MAX_HINTS)
-                .map(column -> sentence(column.getKey(), column.getValue()))
+                .map(column -> column.getValue().sentence(column.getKey()))
                 .reduce(String::concat)
                 .map(reasons -> reasons + ADVICE)
                 .orElse("");

@@ -15,6 +15,7 @@ import reckon.input.csv.ColumnTypes;
 import reckon.input.csv.CsvDialect;
 import reckon.input.csv.CsvOptions;
 import reckon.input.csv.CsvOutline;
+import reckon.input.csv.TextReason;
 import reckon.plan.ReckonException;
 
 /** Describes a site's CSV files. Each is read by its own header. The {@link CsvVoters} show the types. */
@@ -33,8 +34,8 @@ final class CsvSurvey {
     private long headerCharacters;
     private final Map<String, Layout> byVoter = new HashMap<>();
     private final Map<CsvDialect, Layout> byDialect = new HashMap<>();
-    /** One reason for each text column is enough, and lets the files share their layout. */
-    private final Map<String, String> reasons = new HashMap<>();
+    /** One reason for each text column and content is enough, and lets the files share their layout. */
+    private final Map<List<Object>, TextReason> reasons = new HashMap<>();
 
     private record Found(Store.Entry entry, String fingerprint, CsvOutline outline) {}
 
@@ -97,12 +98,17 @@ final class CsvSurvey {
                         found.entry,
                         file -> ColumnTypes.detect(found.entry.path(), file, found.outline.dialect(), options, bytes)));
         for (int i = 0; i < files.size(); i++) {
-            Layout layout = layouts.get(i);
-            layout.options()
-                    .replaceAll((key, reason) -> reason.isEmpty() ? reason : reasons.computeIfAbsent(key, _ -> reason));
+            Layout layout = layouts.get(i).withFields(this::withSharedReason);
             byVoter.put(files.get(i).entry.path(), layout);
             byDialect.putIfAbsent(files.get(i).outline.dialect(), layout);
         }
+    }
+
+    private Layout.Field withSharedReason(Layout.Field field) {
+        TextReason own = field.whyText();
+        TextReason shared =
+                own == null ? null : reasons.computeIfAbsent(List.of(field.name(), own.content()), _ -> own);
+        return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared);
     }
 
     private Survey survey(List<Found> files) {
@@ -135,6 +141,6 @@ final class CsvSurvey {
     private Layout withCounts(Layout layout, List<Found> files) {
         long bytes = files.stream().mapToLong(file -> file.entry.bytes()).sum()
                 / layout.fields().size();
-        return layout.withFields(field -> new Layout.Field(field.name(), field.type(), field.votes(), bytes));
+        return layout.withFields(field -> field.withCounts(field.votes(), bytes));
     }
 }

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import reckon.input.csv.CsvDialect;
 
 /**
@@ -19,6 +22,18 @@ final class CsvVoters {
     private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
     private CsvVoters() {}
+
+    /** By a column's key, what the voters of a whole source found. Those that each site had besides do not count. */
+    static Map<String, List<Layout.Field>> votesOf(List<AgreedFile> files) {
+        return among(
+                        files,
+                        file -> file.file().path(),
+                        AgreedFile::hasRows,
+                        file -> Objects.requireNonNull(file.layout().csv()))
+                .stream()
+                .flatMap(voter -> voter.layout().fields().stream())
+                .collect(Collectors.groupingBy(field -> Layout.keyOf(field.name())));
+    }
 
     static <T> List<T> among(
             List<T> files, Function<T, String> path, Predicate<T> hasRecords, Function<T, CsvDialect> dialect) {

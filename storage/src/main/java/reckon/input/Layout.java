@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.CsvDialect;
+import reckon.input.csv.TextReason;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -16,7 +17,7 @@ import reckon.sql.Sql;
 /**
  * The columns of some files, in their order there, and how those files are read.
  *
- * @param options for Parquet, arguments for DuckDB's reader, as constant SQL; for CSV, why columns are text
+ * @param options for Parquet, arguments for DuckDB's reader, as constant SQL
  * @param csv null for Parquet
  */
 public record Layout(
@@ -28,8 +29,24 @@ public record Layout(
     /**
      * @param votes how many of the files that were looked at had values of this type; with 0 the type means nothing
      * @param bytes an estimate over all of these files
+     * @param unit of a duration in Parquet
+     * @param whyText for a column of CSV that was detected as text
      */
-    public record Field(String name, Type type, int votes, long bytes) {}
+    public record Field(
+            String name,
+            Type type,
+            int votes,
+            long bytes,
+            @Nullable String unit,
+            @Nullable TextReason whyText) {
+        public Field(String name, Type type) {
+            this(name, type, 0, 0, null, null);
+        }
+
+        Field withCounts(int otherVotes, long otherBytes) {
+            return new Field(name, type, otherVotes, otherBytes, unit, whyText);
+        }
+    }
 
     /** As in DuckDB, names match whatever their case. */
     public static String keyOf(String name) {

@@ -17,6 +17,7 @@ import reckon.parquet.Checksums;
 import reckon.parquet.ColumnReader;
 import reckon.parquet.Footer;
 import reckon.parquet.Footer.RowGroup;
+import reckon.parquet.JoinedFiles;
 import reckon.parquet.LegacyCalendar;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Workspace;
@@ -43,6 +44,7 @@ final class ParquetPieces implements Pieces {
         }
         footer = Footer.parse(bytes, Integer.MAX_VALUE);
         footerRange = new ByteRange(file.size() - bytes.length, file.size());
+        JoinedFiles.refuse(file, footer, footerRange.start());
     }
 
     @Override

@@ -16,7 +16,9 @@ import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyedFile;
 import reckon.input.types.StoredTypes;
 import reckon.parquet.ByteRange;
+import reckon.parquet.Durations;
 import reckon.parquet.Footer;
+import reckon.parquet.JoinedFiles;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
 import reckon.plan.ReckonException;
@@ -35,7 +37,7 @@ final class ParquetSurvey {
     private final Store store;
     private final SortedMap<String, String> options;
     private final Database database;
-    private final Map<List<ParquetColumn>, Group> groups = new HashMap<>();
+    private final Map<List<Object>, Group> groups = new HashMap<>();
     private long schemaBytes;
 
     private record Found(Store.Entry entry, String fingerprint, long rows, int pieces, Group group) {}
@@ -44,10 +46,12 @@ final class ParquetSurvey {
     private static final class Group {
         final List<ParquetColumn> columns;
         final ByteBuffer schema;
+        final Map<String, String> units;
         final long[] storedBytes;
         int filesWithRows;
 
-        Group(Footer footer) {
+        Group(Footer footer, Map<String, String> units) {
+            this.units = units;
             columns = footer.columns();
             schema = footer.schema();
             storedBytes = new long[columns.size()];
@@ -99,15 +103,20 @@ final class ParquetSurvey {
                         ? entry.version()
                         : Fingerprint.ofParquet(file, bytes).text();
                 Footer footer = Footer.parse(bytes, 1);
-                return new Found(entry, fingerprint, footer.rows(), Math.max(1, footer.groupCount()), add(footer));
+                if (footer.rows() == 0) {
+                    // No scan will open it.
+                    JoinedFiles.refuse(file, footer, file.size() - bytes.length);
+                }
+                Group group = add(footer, Durations.unitsIn(bytes));
+                return new Found(entry, fingerprint, footer.rows(), Math.max(1, footer.groupCount()), group);
             } finally {
                 FOOTERS_IN_MEMORY.release(trailer.footerBytes());
             }
         }
     }
 
-    private synchronized Group add(Footer footer) {
-        Group group = groups.computeIfAbsent(footer.columns(), _ -> {
+    private synchronized Group add(Footer footer, Map<String, String> units) {
+        Group group = groups.computeIfAbsent(List.of(footer.columns(), units), _ -> {
             schemaBytes += footer.schema().remaining();
             if (schemaBytes > MAX_SCHEMA_BYTES) {
                 throw new ReckonException(
@@ -115,7 +124,7 @@ final class ParquetSurvey {
                         "with this file, the different lists of columns of one input exceed " + (MAX_SCHEMA_BYTES >> 20)
                                 + " MiB. Write the files with the same columns in the same order.");
             }
-            return new Group(footer);
+            return new Group(footer, units);
         });
         group.add(footer);
         return group;
@@ -132,7 +141,9 @@ final class ParquetSurvey {
                     row.isEmpty() ? column.name() : row.getFirst(),
                     type.orElse(Type.VARCHAR),
                     type.isPresent() && !StoredTypes.holdsNothing(column) ? group.filesWithRows : 0,
-                    group.storedBytes[position]));
+                    group.storedBytes[position],
+                    group.units.get(column.name()),
+                    null));
         }
         return new Layout(fields, options, null);
     }

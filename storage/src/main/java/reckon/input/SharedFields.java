@@ -5,14 +5,11 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.input.InputSite.Survey;
@@ -48,10 +45,9 @@ final class SharedFields {
             ReadOptions options) {
         SequencedMap<String, SharedFields> columns = new LinkedHashMap<>();
         // The columns of a file without rows count only if there is nothing else.
-        boolean anyRows = files.stream().anyMatch(file -> file.file().rows() > 0);
-        Set<Layout> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (AgreedFile file : files) {
-            if ((file.file().rows() > 0 || !anyRows) && seen.add(file.layout())) {
+        boolean anyRows = files.stream().anyMatch(AgreedFile::hasRows);
+        for (AgreedFile file : AgreedFile.examples(files)) {
+            if (file.hasRows() || !anyRows) {
                 List<Layout.Field> own = file.layout().fields();
                 Layout.checkDistinct(
                         own.stream().map(Layout.Field::name).toList(),
@@ -160,21 +156,14 @@ final class SharedFields {
         }
     }
 
-    /** Each site had voters of its own, of which only those of the whole source count. */
     private static void countVoters(Map<String, SharedFields> columns, List<AgreedFile> files) {
-        columns.values().forEach(column -> column.votes.clear());
-        for (AgreedFile voter : CsvVoters.among(
-                files,
-                file -> file.file().path(),
-                file -> file.file().rows() > 0,
-                file -> Objects.requireNonNull(file.layout().csv()))) {
-            for (Layout.Field field : voter.layout().fields()) {
-                SharedFields column = columns.get(Layout.keyOf(field.name()));
-                if (column != null && field.votes() > 0) {
-                    column.votes.merge(field.type(), 1, Integer::sum);
-                }
-            }
-        }
+        Map<String, List<Layout.Field>> votes = CsvVoters.votesOf(files);
+        columns.forEach((key, column) -> {
+            column.votes.clear();
+            votes.getOrDefault(key, List.of()).stream()
+                    .filter(field -> field.votes() > 0)
+                    .forEach(field -> column.votes.merge(field.type(), 1, Integer::sum));
+        });
     }
 
     private Type type(Format format, boolean toText) {

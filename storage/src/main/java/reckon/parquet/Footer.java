@@ -47,8 +47,12 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         }
     }
 
-    /** The pages of one leaf column in one row group. */
-    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes, long values) {}
+    /**
+     * The pages of one leaf column in one row group.
+     *
+     * @param end of the pages, or of their indexes and Bloom filter, as far as the footer tells
+     */
+    public record Chunk(int codec, ByteRange range, Bounds bounds, long uncompressedBytes, long values, long end) {}
 
     /** The end of the file, from the footer's first byte. */
     public static byte[] bytesOf(RandomAccess file) {
@@ -138,6 +142,9 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
     }
 
     private static void addChunk(Thrift thrift, List<Chunk> chunks) {
+        Chunk chunk = null;
+        long index = 0;
+        long end = 0;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
                 case 1 -> {
@@ -145,9 +152,23 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
                         throw new MalformedParquetException("its columns lie in other files");
                     }
                 }
-                case 3 -> chunks.add(chunk(thrift));
+                case 3 -> chunk = chunk(thrift);
+                case 4, 6 -> index = thrift.zigzag();
+                case 5, 7 -> end = Math.max(end, index + thrift.zigzag());
                 default -> thrift.skip();
             }
+        }
+        if (chunk != null) {
+            chunks.add(
+                    end <= chunk.end
+                            ? chunk
+                            : new Chunk(
+                                    chunk.codec,
+                                    chunk.range,
+                                    chunk.bounds,
+                                    chunk.uncompressedBytes,
+                                    chunk.values,
+                                    end));
         }
     }
 
@@ -158,6 +179,7 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         long length = 0;
         long data = 0;
         long dictionary = 0;
+        long bloomEnd = 0;
         Bounds bounds = Bounds.NONE;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
@@ -171,6 +193,7 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
                     bounds = new Bounds(thrift.bytes, thrift.position);
                     thrift.skip();
                 }
+                case 14, 15 -> bloomEnd += thrift.zigzag();
                 default -> thrift.skip();
             }
         }
@@ -179,6 +202,7 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
         if (start < 0 || length < 0) {
             throw new MalformedParquetException("a column has a negative offset or size");
         }
-        return new Chunk(codec, new ByteRange(start, Math.addExact(start, length)), bounds, uncompressed, values);
+        ByteRange range = new ByteRange(start, Math.addExact(start, length));
+        return new Chunk(codec, range, bounds, uncompressed, values, Math.max(range.end(), bloomEnd));
     }
 }

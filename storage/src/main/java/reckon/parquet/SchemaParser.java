@@ -12,10 +12,10 @@ import reckon.plan.Type.Kind;
 
 /** Gives the common flat columns the types that DuckDB gives them, and leaves every other column to it. */
 final class SchemaParser {
-    private static final int MAX_ELEMENTS = 20_000;
+    static final int MAX_ELEMENTS = 20_000;
 
     /** DuckDB walks a schema by recursion, and its stack overflowing would end the process. */
-    private static final int MAX_DEPTH = 64;
+    static final int MAX_DEPTH = 64;
 
     private static final int MAX_DIGITS = 38;
     private static final int MAX_WIDE_DIGITS = 100;

@@ -111,6 +111,16 @@ class CsvChecksTest extends InputFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"2,Köln", "2,5 €", "2,Łódź", "2,東京", "\ufeff2,Kiel"})
+    void twoEncodingsInOneFileAreRefused(String later) throws Exception {
+        byte[] first = "id,city\n1,Fuß“\n1,CAFÉ’S\n1,”HYVÄ”\n".getBytes("windows-1252");
+        input.write("a.csv", first);
+        assertThat(input.scan(input.pin("a.csv", "encoding", "'cp1252'"))).hasSize(3);
+        input.write("a.csv", join(first, later.getBytes(UTF_8)));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv", "encoding", "'cp1252'")), "a.csv: line 5", "is UTF-8");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"gz", "zst"})
     void onlyAnotherMemberMayFollowAMember(String format) throws Exception {
         byte[] first = compress("id\n1\n", format);

@@ -2,9 +2,11 @@ package reckon.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -22,10 +24,7 @@ class DamagedParquetTest extends InputFixture {
     @ParameterizedTest
     @ValueSource(strings = {"spark", "spark-v2", "pyarrow-checksums"})
     void isExactOrRefused(String name) throws Exception {
-        byte[] whole;
-        try (InputStream stream = getClass().getResourceAsStream(name + ".parquet")) {
-            whole = stream.readAllBytes();
-        }
+        byte[] whole = bytesOf(name);
         input.write("a.parquet", whole);
         List<String> rows = input.scan(input.pin("a.parquet"));
         int refused = 0;
@@ -42,6 +41,36 @@ class DamagedParquetTest extends InputFixture {
             }
         }
         assertThat(refused).isGreaterThan(TRIALS / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"spark", "spark-v2", "pyarrow-v1", "0", "1", "50000"})
+    void filesJoinedEndToEndAreRefused(String last) throws Exception {
+        for (String first : List.of("spark", "0", "1", "50000")) {
+            byte[] head = bytesOf(first);
+            byte[] tail = bytesOf(last);
+            input.write(
+                    "a.parquet",
+                    ByteBuffer.allocate(head.length + tail.length)
+                            .put(head)
+                            .put(tail)
+                            .array());
+            assertFails(
+                    ReckonException.Kind.DATA,
+                    () -> input.scan(input.pin("a.parquet")),
+                    "a.parquet",
+                    "joined end to end");
+        }
+    }
+
+    /** A sample's, or those of a file with so many rows. */
+    private byte[] bytesOf(String name) throws IOException {
+        if (name.matches("\\d+")) {
+            return Files.readAllBytes(input.copy("SELECT range % 7 AS id FROM range(" + name + ")", "part.parquet"));
+        }
+        try (InputStream stream = getClass().getResourceAsStream(name + ".parquet")) {
+            return stream.readAllBytes();
+        }
     }
 
     private static byte[] damaged(byte[] whole, Random random) {

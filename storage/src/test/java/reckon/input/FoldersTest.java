@@ -96,4 +96,23 @@ class FoldersTest extends InputFixture {
         assertFails(DATA, () -> list(store, Format.CSV, "a"), "a/1.csv and a/1.csv.gz");
         assertThat(list(store, Format.CSV, "**/*.gz")).hasSize(2);
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n/a (1).csv",
+                "n/a(2).csv",
+                "n/a - Copy (2).csv",
+                "n/a copy.csv",
+                "n/Copy of a.csv",
+                "n (1)/a.csv"
+            })
+    void aCopyIsRefusedIfBothNameAndContentSaySo(String copy) throws Exception {
+        input.write("n/a.csv", "id\n1\n");
+        input.write("n/b.csv", "id\n1\n");
+        input.write(copy, "id\n2\n");
+        assertThat(input.scan(input.pin("**/*.csv"))).hasSize(3);
+        input.write(copy, "id\n1\n");
+        assertFails(DATA, () -> input.pin("**/*.csv"), copy + " is a copy of n/a.csv");
+    }
 }

@@ -1,15 +1,16 @@
 package reckon.input.csv;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.input.Layout;
 import reckon.input.OpenFile;
+import reckon.input.csv.TextReason.Content;
 import reckon.input.text.DayOrder;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
@@ -19,6 +20,13 @@ import reckon.plan.Type;
 public final class ColumnTypes {
     /** Such as Total, or Sum of depot 7. */
     private static final Pattern LABEL = Pattern.compile("\\s*\\p{L}{3,}+([ :.].*)?");
+
+    /** A single letter is a code. */
+    private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*|#DIV/0!");
+
+    /** A number that needs an option, or has more than digits: 12,50, (45.10) or $5. */
+    private static final Pattern AMOUNT = Pattern.compile(
+            "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?\\h?[-)%\\p{Sc}]?");
 
     /** These show the type of most columns, and the others need only be compared with it. */
     private static final int FIRST_VALUES = 32;
@@ -37,10 +45,7 @@ public final class ColumnTypes {
         lines = new FirstLines(head, options);
     }
 
-    /**
-     * The layout of one file, whose {@link Layout#options} say for each column that is detected as text which value made
-     * it so. A column without a value has no vote, and an empty reason.
-     */
+    /** The layout of one file. A column without a value has no vote. */
     public static Layout detect(String path, OpenFile file, CsvDialect dialect, CsvOptions options, int bytes) {
         CsvFile.Head head = new CsvFile(file, options.rules().encoding()).head(0, bytes);
         return new ColumnTypes(path, head, dialect, options).layout();
@@ -48,26 +53,30 @@ public final class ColumnTypes {
 
     private Layout layout() {
         List<Layout.Field> fields = new ArrayList<>();
-        SortedMap<String, String> reasons = new TreeMap<>();
         for (CsvColumn column : dialect.columns()) {
             Optional<Type> declared = options.names().declaredType(column.name(), fields.size());
             fields.add(
                     declared.isPresent()
                                     || options.names().isComplete()
                                     || options.candidates().isEmpty()
-                            ? new Layout.Field(column.name(), declared.orElse(Type.VARCHAR), 1, 0)
-                            : detect(column, fields.size(), reasons));
+                            ? new Layout.Field(column.name(), declared.orElse(Type.VARCHAR), 1, 0, null, null)
+                            : detect(column, fields.size()));
         }
-        return new Layout(fields, reasons, dialect);
+        return new Layout(fields, new TreeMap<>(), dialect);
     }
 
-    private Layout.Field detect(CsvColumn column, int position, SortedMap<String, String> reasons) {
+    private Layout.Field detect(CsvColumn column, int position) {
         List<String> first = records.texts(position)
                 .limit(Math.min(FIRST_VALUES, options.sampleRows()))
                 .toList();
         if (first.isEmpty()) {
-            reasons.put(Layout.keyOf(column.name()), "");
-            return new Layout.Field(column.name(), Type.VARCHAR, 0, 0);
+            return new Layout.Field(
+                    column.name(),
+                    Type.VARCHAR,
+                    0,
+                    0,
+                    null,
+                    new TextReason(Content.NOTHING, path + " has no value in it"));
         }
         // Dates whose order is open are dates all the same, and a scan asks for their format.
         DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
@@ -77,7 +86,7 @@ public final class ColumnTypes {
                 storesRejects() || (position == 0 && dialect.columns().size() > 1);
         Type guess = detection.typeOf(first);
         boolean settled = guess.equals(Type.VARCHAR)
-                ? !mayHaveBadRows
+                ? !mayHaveBadRows && first.stream().distinct().count() > 1
                 : !guess.isFloatingPoint() && records.isUsual(position, TextType.of(guess, column.spelling(), false));
         List<String> all = settled
                 ? first
@@ -90,10 +99,28 @@ public final class ColumnTypes {
             // A few bad rows, or a line of totals, must be found by the scan instead of turning the column into text.
             type = good.size() * 2 >= all.size() ? detection.typeOf(good) : type;
         }
-        if (type.equals(Type.VARCHAR)) {
-            reasons.put(Layout.keyOf(column.name()), place(detection.firstMisfit(all), position));
+        TextReason reason = type.equals(Type.VARCHAR)
+                ? new TextReason(contentOf(all, detection), place(detection.firstMisfit(all), position))
+                : null;
+        return new Layout.Field(column.name(), type, 1, 0, null, reason);
+    }
+
+    private static Content contentOf(List<String> texts, TypeDetection detection) {
+        int words = 0;
+        int amounts = 0;
+        int values = 0;
+        for (String text : new HashSet<>(texts)) {
+            if (WORD.matcher(text).matches()) {
+                words++;
+            } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
+                values++;
+            } else if (AMOUNT.matcher(text).matches()) {
+                amounts++;
+            } else {
+                return Content.CODES;
+            }
         }
-        return new Layout.Field(column.name(), type, 1, 0);
+        return words > values + amounts ? Content.WORDS : words + amounts > 0 ? Content.VALUES : Content.CODES;
     }
 
     private boolean storesRejects() {

@@ -176,7 +176,7 @@ final class CsvFile {
                     .replaceWith("\0");
             boolean wide = encoding.name().startsWith("UTF-");
             return ReaderInputStream.builder()
-                    .setReader(new InputStreamReader(wide ? bytes : new NotUtf8(bytes, encoding), decoder))
+                    .setReader(new InputStreamReader(wide ? bytes : NotUtf8.watching(bytes, encoding), decoder))
                     .setCharset(UTF_8)
                     .get();
         }

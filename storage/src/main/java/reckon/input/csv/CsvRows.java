@@ -3,10 +3,8 @@ package reckon.input.csv;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,7 +33,9 @@ final class CsvRows implements FileRows {
     private final BitSet converted = new BitSet();
 
     private final boolean endsFile;
-    private List<TotalsLine> mayBeTotals = List.of();
+    private final EndLines ends;
+    /** What comes before the range counts as one. */
+    private long windowsWithRows;
 
     /** @param rejected is told of each reject once */
     CsvRows(
@@ -54,6 +54,8 @@ final class CsvRows implements FileRows {
         long start = range.start() == 0 ? text.skip(dialect.firstRecord()) : range.start();
         records = new Records(
                 dialect, new TextBuffer(text, start, file.isPlain() ? range.length() : Integer.MAX_VALUE), bad);
+        ends = new EndLines(file, dialect, records);
+        windowsWithRows = range.start() == 0 ? 0 : 1;
         List<CsvColumn> columns = dialect.columns();
         wanted.forEach(column -> readers.add(
                 new ColumnReader(records, columns.get(column.position()), column.position(), column.type(), queries)));
@@ -76,21 +78,13 @@ final class CsvRows implements FileRows {
     public int advance(int maxRows) {
         while (nextWindow()) {
             if (records.rows() > 0) {
-                mayBeTotals = List.of();
+                windowsWithRows++;
+                ends.forgetLast();
                 return records.rows();
             }
         }
-        mayBeTotals.forEach(this::refuseTotals);
+        ends.report(this::fail);
         return 0;
-    }
-
-    private void refuseTotals(TotalsLine line) {
-        if (line.addsUp(file, dialect)) {
-            BadRecord record = line.record();
-            String cause = BadRecord.shown(record.text())
-                    + " is the total of the lines above it. Remove it, or drop it with a filter on its first column";
-            fail(new BadRecord(record.offset(), null, record.text(), cause));
-        }
     }
 
     /** Returns whether there was more text. All of a window's rows may be rejects. */
@@ -119,12 +113,11 @@ final class CsvRows implements FileRows {
     @Override
     public void check(int[] rows, int count) {
         convertRest(rows, count, (_, record) -> fail(record));
+        if (windowsWithRows == 1) {
+            ends.seeFirst(rows, count);
+        }
         if (endsFile) {
-            mayBeTotals = Arrays.stream(rows, Math.max(0, count - TotalsLine.LAST_RECORDS), count)
-                    .filter(row -> row >= records.rows() - TotalsLine.LAST_RECORDS)
-                    .mapToObj(row -> TotalsLine.at(records, row, dialect))
-                    .flatMap(Optional::stream)
-                    .toList();
+            ends.seeLast(rows, count);
         }
     }
 

@@ -156,7 +156,7 @@ public final class CsvSource {
                 .toList();
         return new Layout(
                 columns.stream()
-                        .map(column -> new Layout.Field(column.name(), Type.VARCHAR, 0, 0))
+                        .map(column -> new Layout.Field(column.name(), Type.VARCHAR))
                         .toList(),
                 new TreeMap<>(),
                 dialect.with(columns));
@@ -166,7 +166,7 @@ public final class CsvSource {
     public static Layout listingRejects(Layout settled) {
         return new Layout(
                 REJECT_FIELDS.stream()
-                        .map(field -> new Layout.Field(field.name(), field.type(), 0, 0))
+                        .map(field -> new Layout.Field(field.name(), field.type()))
                         .toList(),
                 new TreeMap<>(),
                 Objects.requireNonNull(settled.csv()).listingRejects());

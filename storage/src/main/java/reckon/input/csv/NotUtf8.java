@@ -3,62 +3,86 @@ package reckon.input.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
 import java.nio.charset.Charset;
-import java.nio.charset.CharsetDecoder;
+import java.util.regex.Pattern;
+import org.apache.commons.io.input.ObservableInputStream;
 import reckon.plan.ReckonException;
 
 /**
- * The bytes of a file in a named encoding. Fails at their end if they have more than ASCII and are UTF-8 throughout:
- * most encodings take any bytes, and would make {@code KÃ¶ln} of {@code Köln}.
+ * Watches the bytes of a file in a named encoding, and fails if they are UTF-8: all of them, or one field, as where two
+ * exports were joined. Most encodings take any bytes, and would make {@code KÃ¶ln} of {@code Köln}.
  */
-final class NotUtf8 extends InputStream {
-    private static final int BUFFER_BYTES = 8 << 10;
+final class NotUtf8 extends ObservableInputStream.Observer {
+    /** Other letters arise by chance: the end of {@code „Fuß“} in Windows-1252 is UTF-8 too. */
+    private static final Pattern TELLING = Pattern.compile("[\u00a0-\u017f\u2000-\u2122\ufeff]|[^\\p{ASCII}]{2}");
 
-    private final InputStream source;
+    private static final int MAX_FIELD_BYTES = 1 << 16;
+
     private final Charset named;
-    private final CharsetDecoder decoder = UTF_8.newDecoder();
-    private final ByteBuffer pending = ByteBuffer.allocate(BUFFER_BYTES);
-    private final CharBuffer decoded = CharBuffer.allocate(BUFFER_BYTES);
-    private boolean wellFormed = true;
-    private boolean beyondAscii;
+    private final boolean byFields;
+    /** The start of the current field, from its first byte beyond ASCII. */
+    private final ByteArrayOutputStream field = new ByteArrayOutputStream();
 
-    NotUtf8(InputStream source, Charset named) {
-        this.source = source;
+    private long line = 1;
+    private boolean anyUtf8;
+    private boolean anyOther;
+
+    private NotUtf8(Charset named) {
         this.named = named;
+        byFields = named.canEncode() && named.newEncoder().maxBytesPerChar() == 1;
+    }
+
+    static InputStream watching(InputStream bytes, Charset named) {
+        return new ObservableInputStream(bytes, new NotUtf8(named));
     }
 
     @Override
-    public int read(byte[] target, int offset, int maxLength) throws IOException {
-        if (!wellFormed) {
-            return source.read(target, offset, maxLength);
+    public void data(byte[] bytes, int offset, int length) {
+        boolean open = field.size() > 0;
+        for (int at = offset; at < offset + length; at++) {
+            byte letter = bytes[at];
+            if (open && ",;|\t\r\n".indexOf(letter) >= 0) {
+                endField();
+                open = false;
+            } else if ((open || letter < 0) && field.size() < MAX_FIELD_BYTES) {
+                field.write(letter);
+                open = true;
+            }
+            line += letter == '\n' ? 1 : 0;
         }
-        int length = source.read(target, offset, Math.min(maxLength, pending.remaining()));
-        if (length >= 0) {
-            pending.put(target, offset, length).flip();
-            wellFormed = !decoder.decode(pending, decoded.clear(), false).isError();
-            beyondAscii |= decoded.position() < pending.position();
-            pending.compact();
-        } else if (beyondAscii && pending.position() == 0) {
-            throw new ReckonException(
-                    DATA,
-                    "its text is UTF-8, not " + named + ". Read it without the option encoding, or save it with a"
-                            + " byte-order mark.");
+    }
+
+    @Override
+    public void data(int letter) {
+        data(new byte[] {(byte) letter}, 0, 1);
+    }
+
+    private void endField() {
+        String text = field.toString(UTF_8);
+        field.reset();
+        anyOther |= text.contains("\ufffd");
+        if (!text.isEmpty() && !text.contains("\ufffd")) {
+            anyUtf8 = true;
+            if (byFields && TELLING.matcher(text).find()) {
+                throw failure("line " + line + ": " + BadRecord.shown(text));
+            }
         }
-        return length;
     }
 
     @Override
-    public int read() throws IOException {
-        byte[] one = new byte[1];
-        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+    public void finished() {
+        endField();
+        if (anyUtf8 && !anyOther) {
+            throw failure("its text");
+        }
     }
 
-    @Override
-    public void close() throws IOException {
-        source.close();
+    private ReckonException failure(String what) {
+        return new ReckonException(
+                DATA,
+                what + " is UTF-8, not " + named + ". Save the whole file in one encoding. If that is UTF-8, leave out"
+                        + " the option encoding, or give the file a byte-order mark.");
     }
 }

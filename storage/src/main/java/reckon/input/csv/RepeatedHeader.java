@@ -31,8 +31,7 @@ final class RepeatedHeader {
         Field field = new Field(dialect.syntax());
         field.text = line.bytes;
         splitter.split(line.bytes, 0, line.filled, true, 0);
-        // In a file of one column, a value may well be its name.
-        return IntStream.range(0, splitter.fields() > 1 ? splitter.fields() : 0)
+        return IntStream.range(0, dialect.header().isEmpty() ? 0 : splitter.fields())
                 .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
                 .toList();
     }
@@ -43,7 +42,7 @@ final class RepeatedHeader {
         return (lengths[length <= 0 ? 0 : first.text[first.start] & 0xff] & (1L << length)) != 0;
     }
 
-    /** Single letters in another order or case are likelier to be codes. */
+    /** A single letter, or such letters or one name in another order or case, are likelier to be values. */
     boolean is(IntFunction<Field> fields) {
         if (!IntStream.range(0, names.size()).allMatch(i -> mayStartWith(fields.apply(i)))) {
             return false;
@@ -52,8 +51,11 @@ final class RepeatedHeader {
                 .mapToObj(
                         i -> fields.apply(i).isMissing() ? "" : fields.apply(i).toString())
                 .toList();
+        boolean several = names.size() > 1;
+        boolean words = names.stream().anyMatch(name -> name.length() > 1);
         return own.equals(names)
-                || (sorted(own).equals(sorted) && names.stream().anyMatch(name -> name.length() > 1));
+                ? several || words
+                : several && words && sorted(own).equals(sorted);
     }
 
     private static List<String> sorted(List<String> texts) {

@@ -4,6 +4,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.input.csv.FirstLines.Line;
@@ -15,6 +16,12 @@ final class TableStart {
     private static final Pattern VALUE =
             Pattern.compile("(?i) *([-+]?\\p{Sc}?[.,]?\\d[-+\\d.,:/ TZ]*(e[-+]?\\d+|[AP]M|UTC|\\p{Sc})?|true|false) *");
 
+    /** A year, month or day, which may also head a column. */
+    private static final Predicate<String> PERIOD = Pattern.compile(
+                    " *((\\d\\d?[-/.]){0,2}(19|20)\\d\\d|(19|20)\\d\\d([-/]\\d\\d?){1,2}) *")
+            .asMatchPredicate();
+
+    private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final Pattern MARKUP = Pattern.compile("\\s*(<[!?]|<\\w[^,;|\t]*>\\s*(<|$)|\\[?\\{\\s*(\"|$))");
     private static final int MAX_TITLE_LINES = 8;
     private static final int MAX_COLUMNS = 16_384;
@@ -208,10 +215,12 @@ final class TableStart {
             return true;
         }
         if (fields.stream().noneMatch(TableStart::isValue)) {
-            if (names.given().isEmpty() || hasWordAboveValues(line)) {
+            if ((names.given().isEmpty() && !hasNameLikeValues(line)) || hasWordAboveValues(line)) {
                 return true;
             }
-        } else if (!hasWordAboveValues(line) && !hasMismatch(line, true)) {
+        } else if (!hasWordAboveValues(line)
+                && !hasMismatch(line, true, TableStart::isValue)
+                && !hasPeriodsAsNames(line)) {
             return false;
         }
         throw undecided(line);
@@ -223,11 +232,32 @@ final class TableStart {
     }
 
     private boolean hasWordAboveValues(Line line) {
-        return hasMismatch(line, false);
+        return hasMismatch(line, false, TableStart::isValue);
     }
 
-    /** Whether the line has a value above mostly words, or else a word above mostly values. */
-    private boolean hasMismatch(Line line, boolean value) {
+    /** Such as {@code id,2026} above amounts. */
+    private boolean hasPeriodsAsNames(Line line) {
+        return line.fields().stream().filter(TableStart::isValue).allMatch(PERIOD) && hasMismatch(line, true, PERIOD);
+    }
+
+    /** Such as {@code S1} above {@code S2}, or {@code Kiel} above {@code Kiel}. A second header is another matter. */
+    private boolean hasNameLikeValues(Line line) {
+        List<String> own = shapes(line);
+        return lines.below(line).stream()
+                .filter(other -> !other.fields().equals(line.fields()))
+                .map(TableStart::shapes)
+                .anyMatch(other -> IntStream.range(0, Math.min(own.size(), other.size()))
+                        .anyMatch(at -> own.get(at).length() > 1 && own.get(at).equals(other.get(at))));
+    }
+
+    private static List<String> shapes(Line line) {
+        return line.fields().stream()
+                .map(field -> DIGITS.matcher(field).replaceAll("0"))
+                .toList();
+    }
+
+    /** Whether the line has a field of a kind above mostly others, or else another above mostly that kind. */
+    private boolean hasMismatch(Line line, boolean ofKind, Predicate<String> kind) {
         List<Line> below = lines.below(line);
         return IntStream.range(0, line.fields().size()).anyMatch(column -> {
             String own = line.fields().get(column);
@@ -237,8 +267,8 @@ final class TableStart {
                     .filter(this::isPresent)
                     .toList();
             long unlike =
-                    others.stream().filter(other -> isValue(other) != value).count();
-            return isPresent(own) && isValue(own) == value && unlike > 0 && unlike * 2 >= others.size();
+                    others.stream().filter(other -> kind.test(other) != ofKind).count();
+            return isPresent(own) && kind.test(own) == ofKind && unlike > 0 && unlike * 2 >= others.size();
         });
     }
 

@@ -1,0 +1,72 @@
+package reckon.parquet;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.arrow.flatbuf.Duration;
+import org.apache.arrow.flatbuf.Field;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Type;
+
+/** Parquet has no durations. Arrow, pandas and Polars store a bare number, and its unit in a schema of their own. */
+public final class Durations {
+    /** In Thrift, with the start of its value. Searching for it spares the parsing of all row groups, which come first. */
+    private static final String KEY = "\fARROW:schema\u0018";
+
+    private static final List<String> UNITS = List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
+
+    /** A mark and a length. */
+    private static final int BEFORE_MESSAGE_BYTES = 8;
+
+    private int fieldsLeft = 2 * SchemaParser.MAX_ELEMENTS;
+
+    private Durations() {}
+
+    /** By name, the units in each column that has a duration. */
+    public static Map<String, String> unitsIn(byte[] footer) {
+        int key = new String(footer, ISO_8859_1).indexOf(KEY);
+        if (key < 0) {
+            return Map.of();
+        }
+        try {
+            Thrift value = new Thrift(footer, footer.length);
+            value.position = key + KEY.length();
+            ByteBuffer message = ByteBuffer.wrap(Base64.getDecoder().decode(value.binary()));
+            message.position(message.getInt() == -1 ? BEFORE_MESSAGE_BYTES : 0);
+            return new Durations().of((Schema) Message.getRootAsMessage(message).header(new Schema()));
+        } catch (RuntimeException e) {
+            throw new MalformedParquetException("the Arrow schema in its footer is damaged", e);
+        }
+    }
+
+    private Map<String, String> of(Schema schema) {
+        Map<String, String> units = new HashMap<>();
+        for (int i = 0; i < schema.fieldsLength(); i++) {
+            Field column = schema.fields(i);
+            String own = unitsIn(column, 0).distinct().sorted().collect(Collectors.joining(" and "));
+            if (!own.isEmpty()) {
+                units.put(column.name(), own);
+            }
+        }
+        return units;
+    }
+
+    private Stream<String> unitsIn(Field field, int depth) {
+        if (fieldsLeft-- < 0 || depth > SchemaParser.MAX_DEPTH) {
+            throw new IllegalArgumentException("it has more fields than a file may have");
+        }
+        return field.typeType() == Type.Duration
+                ? Stream.of(UNITS.get(((Duration) field.type(new Duration())).unit()))
+                : IntStream.range(0, field.childrenLength())
+                        .boxed()
+                        .flatMap(i -> unitsIn(field.children(i), depth + 1));
+    }
+}

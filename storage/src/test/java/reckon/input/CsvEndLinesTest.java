@@ -1,0 +1,70 @@
+package reckon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Lines whose values fit their columns. In these files a slash is a line feed. */
+class CsvEndLinesTest extends InputFixture {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {
+                "who,kg/Total,30/a,10/b,20~2~total of the lines below",
+                "id,who,kg/,,30/S1,a,10/S2,b,20~2~total of the lines below",
+                "who,kg/a,10/Total,10~3~total of the lines above",
+                "kg,who/10,a/20,b/30,Total~4~total",
+                "day,who,kg/2027-01-04,a,10/2027-01-04,b,20/2027-01-04,Total,30~4~total",
+                "id,who,kg/1,a,10/2,b,20/3,c,5/99,Total,35~5~total",
+                "id,who,kg/S1,a,10/S2,b,20/,,30~4~total",
+                "id,who,kg,eur/S1,a,10,3/,,10,3~3~total",
+                "id,who,kg/S1,a,10/S2,b,20/Total,2,30~4~total",
+                "id,who,kg/S1,a,10/S2,b,20/Total depot 7,,30~4~total",
+                "id,who,kg/S1,a,10/S2,b,20/S3,c,5/Yhteensä,,35~5~total",
+                "id,rate,kg/S1,2,10/S2,4,20/S3,6,5/Total,4,35~5~total",
+                "id,who,kg/S1,a,1/S2,a,2/Subtotal,,3/S3,b,4/S4,b,5/S5,b,1/Subtotal,,10~8~total",
+                "id,who/--,-----/S1,a~2~dashes",
+                "id,who/S1,a/=====,~3~dashes",
+                "id,kg,cost/,kg,EUR/S1,5,6/S2,7,8~2~units",
+                "id,kg,cost/Sendung,Gewicht,Betrag/S1,5,6/S2,7,8~2~units",
+                "id,who,kg/S1,a,10/S2,b,20/,,/Exported on 4 January,,~5~a note",
+                "id,who,kg/Depot Kiel,,/S1,a,10/S2,b,20~2~a note"
+            })
+    void whatAReportAddsIsRefused(String text, int line, String kind) throws Exception {
+        input.write("a.csv", text.replace('/', '\n'));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv")), "a.csv: line " + line, kind);
+        assertFails(DATA, () -> input.scan(input.pin("a.csv", "all_varchar", "true")), "a.csv: line " + line, kind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "who,n,kg/Shell,1,5/Total,1,7",
+                "who,kg/Shell,5/Total Logistics,5",
+                "who,kg/Shell,10/Aral,20/Total Logistics,30",
+                "who,kg/Total,7/Shell,5/Total,5/Aral,9",
+                "id,who,kg/1,Shell,10/2,Aral,20/3,Total,30",
+                "id,who,kg/S1,Shell,5/S2,Total,5",
+                "id,who,kg/S1,a,1/S2,b,2/S3,,3",
+                "id,who,kg/S1,,1/S2,,2/S3,,3/S4,,6",
+                "id,scope,kg/1,all,5/2,all,5",
+                "who,city,kg/Acme,Kiel,5/Beta,Ulm,6/Big Corp,,",
+                "id,who,kg/S1,a,5/S2,b,6/UNKNOWN,,",
+                "who,kg,eur/Acme,none,none/Beta,1,2/Gamma,3,4",
+                "id,who/S1,-/-,-"
+            })
+    void aRecordThatResemblesItIsARow(String text) throws Exception {
+        input.write("a.csv", text.replace('/', '\n'));
+        assertThat(input.scan(input.pin("a.csv"))).hasSize(text.split("/").length - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Total,,450000", ",,450000"})
+    void aTotalIsFoundAboveManyRecords(String totals) throws Exception {
+        input.write("a.csv", "id,note,kg\n" + totals + "\n" + "S1,x,5\n".repeat(90_000));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "a.csv: line 2", "is the total");
+    }
+}
