@@ -42,15 +42,16 @@ public final class Binder {
             Function<SourceSpec, Source> sources) {
         try {
             List<Definition> definitions = Script.parse(sql);
-            return Session.withEmptyDatabase(settings.timeZone(), session -> {
-                try (Session plain = session.another(settings.timeZone())) {
-                    StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions);
-                    foresee.accept(
-                            definitions.stream().flatMap(binder::evidentSources).toList());
-                    definitions.forEach(definition -> bind(binder, definition, fileName));
-                    return binder.pipeline();
-                }
-            });
+            return Session.withEmptyDatabase(
+                    settings.timeZone(),
+                    plain -> plain.withStrictDatabase(settings.timeZone(), session -> {
+                        StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions);
+                        foresee.accept(definitions.stream()
+                                .flatMap(binder::evidentSources)
+                                .toList());
+                        definitions.forEach(definition -> bind(binder, definition, fileName));
+                        return binder.pipeline();
+                    }));
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);
         }

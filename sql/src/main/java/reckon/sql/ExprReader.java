@@ -28,7 +28,12 @@ record ExprReader(
     static final String NEXT_NUMBER = "CREATE TEMP MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
             + "', CAST(series AS VARCHAR), CAST(n AS BIGINT)) AS BIGINT)";
 
-    private static final Set<String> JSON_READERS =
+    /** A date, time or interval in the structure that {@code from_json} is given, and what makes it a text. */
+    static final String TIME_IN_STRUCTURE = "(?i)\"(DATE|TIME|INTERVAL)[^\"]*\"(\\s*([,}\\]]|$))";
+
+    static final String TEXT_IN_STRUCTURE = "\"VARCHAR\"\\2";
+
+    static final Set<String> JSON_READERS =
             Set.of("json_transform", "json_transform_strict", "from_json", "from_json_strict");
 
     private static final Map<String, Comparison> COMPARISONS = Map.of(
@@ -156,8 +161,8 @@ record ExprReader(
                 "regexp_replace",
                 Type.VARCHAR,
                 operands.getLast(),
-                text("(?i)\"(DATE|TIME|INTERVAL)[^\"]*\"(\\s*([,}\\]]|$))"),
-                text("\"VARCHAR\"\\2"),
+                text(TIME_IN_STRUCTURE),
+                text(TEXT_IN_STRUCTURE),
                 text("g"));
         Expr texts = Expr.call(function, CastWriter.withTimesAsText(result), operands.getFirst(), structure);
         return new Expr.Cast(texts, result, !function.endsWith("_strict"));

@@ -4,6 +4,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 
 /** Keeps a few databases between uses, since opening one takes longer than binding or sampling a small pipeline. */
@@ -11,6 +12,16 @@ public final class IdleDatabases {
     private record Idle(Databases.Settings settings, Connection database) {}
 
     private final Queue<Idle> idle = new ArrayBlockingQueue<>(8);
+    private final Consumer<Connection> preparation;
+
+    public IdleDatabases() {
+        this(_ -> {});
+    }
+
+    /** @param preparation is given each database once, when it is new */
+    IdleDatabases(Consumer<Connection> preparation) {
+        this.preparation = preparation;
+    }
 
     /** A database that nobody else uses meanwhile. Create only temporary objects in it, which end with the loan. */
     public Loan borrow(Databases.Settings settings) throws SQLException {
@@ -19,7 +30,11 @@ public final class IdleDatabases {
             found.database().close();
             found = null;
         }
-        return new Loan(found == null ? new Idle(settings, Databases.open(settings)) : found);
+        if (found == null) {
+            found = new Idle(settings, Databases.open(settings));
+            preparation.accept(found.database());
+        }
+        return new Loan(found);
     }
 
     public final class Loan implements AutoCloseable {

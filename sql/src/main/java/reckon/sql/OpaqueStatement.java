@@ -13,7 +13,8 @@ import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
 
 /** Wraps a statement that our operators cannot express, to run whole on one worker. */
-record OpaqueStatement(Context context, Tables tables, Names defined, Session plain, BindSettings settings) {
+record OpaqueStatement(
+        Context context, Tables tables, Names defined, Session strict, Session plain, BindSettings settings) {
     /** @param sources the edits that put stand-ins in place of the statement's files */
     Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
         List<JsonNode> nodes = Nodes.all(plan);
@@ -150,9 +151,11 @@ record OpaqueStatement(Context context, Tables tables, Names defined, Session pl
         if (Nodes.all(plan).stream().anyMatch(Clock::isRead)) {
             throw cannotShare(construct, "age() of one argument");
         }
-        if (!WrittenCasts.check(plan)) {
+        StrictCasts.requireNoPartialConstant(strict, Rebinding.sql(opaque));
+        if (!WrittenCasts.check(plan, context, plain)) {
             throw cannotShare(
-                    construct, "a cast of text to a date or time that is implicit, or inside a list or struct");
+                    construct,
+                    "a cast of text to a date or time that is implicit, by from_json, or inside a list, struct, ENUM or VARIANT");
         }
     }
 

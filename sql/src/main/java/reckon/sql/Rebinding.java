@@ -33,6 +33,10 @@ final class Rebinding {
             "!~~",
             "round",
             "hash",
+            "row_number",
+            "rank",
+            "dense_rank",
+            "ntile",
             "count",
             "count_star",
             "sum",
@@ -51,7 +55,11 @@ final class Rebinding {
 
     /** DuckDB's plan for the operators over empty inputs. */
     static JsonNode bind(Session session, Rel rel) {
-        return session.plan(new SqlWriter(Rebinding::serve, 0).select(rel), 0);
+        return session.plan(sql(rel), 0);
+    }
+
+    static String sql(Rel rel) {
+        return new SqlWriter(Rebinding::serve, 0).select(rel);
     }
 
     private static Optional<String> serve(Rel rel) {

@@ -87,7 +87,9 @@ public record ReferenceRun(
         ReckonException.Kind kind = ReckonException.Kind.USAGE;
         try (Session session = new Session(Databases.open(
                         new Databases.Settings(threads, 0, spill, timeZone, folders, DISABLED_OPTIMIZERS)));
-                Session empty = session.another(timeZone)) {
+                Session empty = new Session(
+                        Databases.open(new Databases.Settings(1, 0, null, timeZone, folders, DISABLED_OPTIMIZERS)))) {
+            StrictCasts.register(empty.connection());
             List<Definition> definitions = Script.parse(sql);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;
@@ -99,11 +101,14 @@ public record ReferenceRun(
             ReferenceStatements statements = new ReferenceStatements(
                     session,
                     empty,
-                    new FoldedCasts(empty, variables),
+                    new JsonCasts(empty),
                     spec -> read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
             for (Definition definition : definitions) {
                 line = definition.line();
-                statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+                StrictCasts.during(session, () -> {
+                    statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+                    return definition;
+                });
             }
             return write(session, out);
         } catch (Refusal refusal) {

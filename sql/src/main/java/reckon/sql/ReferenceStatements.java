@@ -1,8 +1,10 @@
 package reckon.sql;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import reckon.plan.ColumnFactory;
 import reckon.plan.Lists;
 import reckon.plan.SourceSpec;
 import tools.jackson.databind.JsonNode;
@@ -11,10 +13,11 @@ import tools.jackson.databind.JsonNode;
  * Executes the statements of the reference run, and keeps DuckDB's known faults out of them. DuckDB shows the plan only
  * of a query that reads no file, so each statement is first bound over empty tables, in a session of its own.
  *
- * @param casts of the session with the empty tables
+ * @param empty has the empty tables, and {@link StrictCasts}
+ * @param casts of that session
  * @param reads gives the SQL that reads a source
  */
-record ReferenceStatements(Session session, Session empty, FoldedCasts casts, Function<SourceSpec, String> reads) {
+record ReferenceStatements(Session session, Session empty, JsonCasts casts, Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
         List<FileReads.FileRead> files = new FileReads(session).in(definition);
@@ -23,7 +26,7 @@ record ReferenceStatements(Session session, Session empty, FoldedCasts casts, Fu
                 definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
         if (definition.kind() == Definition.Kind.MACRO) {
             session.execute(definition.createMacro(WrittenCasts.guardedMacro(session, body)));
-            casts.createMacro(definition, overEmpty);
+            casts.createMacro(definition, WrittenCasts.guardedMacro(session, overEmpty));
             return;
         }
         Optional<JsonNode> plan = plan(definition.select(overEmpty));
@@ -64,8 +67,13 @@ record ReferenceStatements(Session session, Session empty, FoldedCasts casts, Fu
             throw new Refusal("DuckDB gets an outer join or a scalar subquery over an ARRAY of fixed size wrong;"
                     + " for the reference run, cast the array to a list in an earlier statement");
         }
-        casts.wholePlan(query, 0, plan);
         String guarded = WrittenCasts.guarded(empty, query, 0);
-        WrittenCasts.check(guarded.equals(query) ? plan : empty.plan(guarded, 0));
+        StrictCasts.requireNoPartialConstant(empty, guarded);
+        casts.check(guarded);
+        ColumnFactory columns = new ColumnFactory(0);
+        WrittenCasts.check(
+                guarded.equals(query) ? plan : empty.plan(guarded, 0),
+                new Context(columns, new Constants(session), new Clock(Instant.now()), new Steps(columns)),
+                session);
     }
 }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.PlanningThread;
 import tools.jackson.core.StreamReadConstraints;
@@ -28,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 record Session(Connection connection, int querySeconds) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
     private static final IdleDatabases IDLE = new IdleDatabases();
+    private static final IdleDatabases IDLE_STRICT = new IdleDatabases(StrictCasts::register);
     /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
     private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
     /** DuckDB bounds the depth of what it writes. */
@@ -47,18 +47,18 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
      * temporary objects, which end with the connection, since the database is kept for the next call.
      */
     static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
-        try (IdleDatabases.Loan loan =
-                IDLE.borrow(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""))) {
-            return work.apply(inZone(loan.connection(), timeZone));
-        } catch (SQLException e) {
-            throw refusal(e);
-        }
+        return borrow(IDLE, timeZone, work);
     }
 
-    /** A new session on the same database, which sees none of this one's temporary objects. */
-    Session another(String timeZone) {
-        try {
-            return inZone(connection.unwrap(DuckDBConnection.class).duplicate(), timeZone);
+    /** The same on a database with {@link StrictCasts}, for which this session converts. It must be in that zone. */
+    <T> T withStrictDatabase(String timeZone, Function<Session, T> work) {
+        return StrictCasts.during(this, () -> borrow(IDLE_STRICT, timeZone, work));
+    }
+
+    private static <T> T borrow(IdleDatabases idle, String timeZone, Function<Session, T> work) {
+        try (IdleDatabases.Loan loan =
+                idle.borrow(new Databases.Settings(1, MEMORY_BYTES, null, "UTC", List.of(), ""))) {
+            return work.apply(inZone(loan.connection(), timeZone));
         } catch (SQLException e) {
             throw refusal(e);
         }

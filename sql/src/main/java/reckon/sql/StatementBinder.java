@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Binds the statements of one pipeline, in order. */
 final class StatementBinder {
+    /** For the SQL that the user wrote. It has {@link StrictCasts}. */
     private final Session session;
 
     /** For the SQL that we write. Like a worker's, it has no macro that could hide a built-in function. */
@@ -30,7 +31,7 @@ final class StatementBinder {
     private final Steps steps;
     private final Tables tables;
     private final Names names;
-    private final FoldedCasts casts;
+    private final JsonCasts casts;
 
     StatementBinder(
             Session session,
@@ -46,7 +47,7 @@ final class StatementBinder {
         this.context = new Context(columns, new Constants(plain), new Clock(settings.admitted()), steps);
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
-        this.casts = new FoldedCasts(session, settings.variables());
+        this.casts = new JsonCasts(session);
         session.setVariables(settings.variables());
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
@@ -82,8 +83,9 @@ final class StatementBinder {
             return;
         }
         String query = body.text(sources);
-        JsonNode plan = casts.wholePlan(definition.select(query), body.line(), plan(definition, query));
+        JsonNode plan = plan(definition, query);
         Restrictions.checkPlan(plan);
+        casts.check(definition.select(query));
 
         names.noteReads(definition, plan);
         List<String> columns = Nodes.list(plan, "expressions").stream()
@@ -95,7 +97,7 @@ final class StatementBinder {
             result = add(definition, plan, rows, !Rebinding.isPlain(plan));
         } catch (Untranslatable e) {
             steps.discardParts();
-            Relation rows = new OpaqueStatement(context, tables, names, plain, settings)
+            Relation rows = new OpaqueStatement(context, tables, names, session, plain, settings)
                     .wrap(definition, sources, plan, e.construct());
             result = add(definition, plan, rows, false);
         }

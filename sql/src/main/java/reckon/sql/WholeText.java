@@ -3,7 +3,6 @@ package reckon.sql;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import reckon.plan.Type;
 
 /**
@@ -27,9 +26,8 @@ enum WholeText {
 
     static final String COMPLAINT = "(not wholly of the type ";
 
-    private static final Pattern DATE_OR_TIME = Pattern.compile("\\d[:/-]\\d");
-
     private final String pattern;
+    private final Pattern compiled;
     private final String usualForm;
 
     /** @param usualForm for GLOB, with # for a digit; it takes a third of the pattern's time */
@@ -41,6 +39,7 @@ enum WholeText {
                         .replace("{utc}", "(\\s*(Z|UTC|GMT|[-+]00(:?00)*))")
                         .replace("{offset}", "\\s*[-+]\\d+(:\\d+)*")
                 + ")\\s*";
+        this.compiled = Pattern.compile(pattern);
         this.usualForm = usualForm.replace("#", "[0-9]");
     }
 
@@ -53,7 +52,11 @@ enum WholeText {
                     case "TIMETZ", "TIME_TZ", "TIME WITH TIME ZONE" -> TIMETZ;
                     case "TIMESTAMP", "DATETIME", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_US", "TIMESTAMP_NS" ->
                         TIMESTAMP;
-                    case "TIMESTAMPTZ", "TIMESTAMP_TZ", "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
+                    case "TIMESTAMPTZ",
+                            "TIMESTAMP_TZ",
+                            "TIMESTAMPTZ_NS",
+                            "TIMESTAMP_TZ_NS",
+                            "TIMESTAMP WITH TIME ZONE" -> TIMESTAMPTZ;
                     case "INTERVAL" -> INTERVAL;
                     default -> null;
                 });
@@ -63,21 +66,12 @@ enum WholeText {
         return of(type.kind().name());
     }
 
-    /** Whether some cast could drop a part of it. */
-    static boolean isDoubtful(String text) {
-        return DATE_OR_TIME.matcher(text).find() && !TIMESTAMP.matches(text);
-    }
-
-    /** Whether it is a complaint, followed by a text that deserves it. */
-    static boolean isJustComplaint(String text) {
-        return Stream.of(values())
-                .anyMatch(whole -> text.startsWith(whole.complaint())
-                        && text.length() > whole.complaint().length()
-                        && !whole.matches(text.substring(whole.complaint().length())));
+    String pattern() {
+        return pattern;
     }
 
     boolean matches(String text) {
-        return text.matches(pattern);
+        return compiled.matcher(text).matches();
     }
 
     String complaint() {

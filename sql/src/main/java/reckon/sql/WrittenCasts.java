@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import reckon.plan.Type;
+import java.util.stream.Stream;
+import reckon.plan.Expr;
 import tools.jackson.databind.JsonNode;
 
 /** Holds the casts to {@link WholeText} in SQL that runs as it is written: on one worker, or in the reference run. */
@@ -33,22 +35,73 @@ final class WrittenCasts {
     /** The query with the operand of each explicit cast guarded. Columns without a name of their own get another. */
     static String guarded(Session session, String query, int line) {
         WrittenCasts casts = new WrittenCasts(query);
-        for (JsonNode node : Nodes.all(session.syntaxTree(query, line))) {
-            formOf(node).ifPresent(whole -> casts.tokenOf(node).ifPresent(token -> casts.guard(node, token, whole)));
+        for (JsonNode cast : castsIn(session, query, line)) {
+            formOf(cast.path("type_expr")).ifPresent(whole -> casts.guard(cast, whole));
         }
         return casts.before.isEmpty() ? query : casts.text();
     }
 
-    /** @param text all that follows a macro's name; it stays as it is if its body cannot be parsed as a query */
+    /**
+     * The query, where each explicit cast to dates or times, at any depth, first tries the same by way of text.
+     *
+     * @param condition on the operand {@code v}, for that attempt to be made
+     */
+    static String byWayOfText(Session session, String query, String condition) {
+        WrittenCasts casts = new WrittenCasts(query);
+        for (JsonNode cast : castsIn(session, query, 0)) {
+            JsonNode type = cast.path("type_expr");
+            if (Nodes.all(type).stream().anyMatch(part -> formOf(part).isPresent())) {
+                casts.wrapOperand(
+                        cast,
+                        " list_transform([",
+                        ("], lambda v: CASE WHEN %s AND TRY_CAST(TRY_CAST(to_json([v]) AS %s[]) AS %s[]) IS NULL"
+                                        + " THEN v ELSE v END)[1]")
+                                .formatted(condition, spelling(type, false), spelling(type, true)));
+            }
+        }
+        return casts.text();
+    }
+
+    /** A type of the same shape, with VARCHAR for all plain values but perhaps the dates and times. */
+    private static String spelling(JsonNode type, boolean withTimes) {
+        String name = Nodes.text(type, "type_name");
+        List<JsonNode> parts = Nodes.list(type, "children").stream()
+                .filter(part -> Nodes.type(part).equals("TYPE"))
+                .toList();
+        if (parts.isEmpty()) {
+            return withTimes && formOf(type).isPresent() ? name : "VARCHAR";
+        }
+        if (name.matches("(?i)list|array")) {
+            return spelling(parts.getFirst(), withTimes) + "[]";
+        }
+        return name + "("
+                + Sql.commas(parts, part -> {
+                    String field = Nodes.text(part, "alias");
+                    return (field.isEmpty() ? "" : Sql.identifier(field) + " ") + spelling(part, withTimes);
+                })
+                + ")";
+    }
+
+    private static List<JsonNode> castsIn(Session session, String query, int line) {
+        return Nodes.all(session.syntaxTree(query, line)).stream()
+                .filter(node -> Nodes.text(node, "class").equals("CAST"))
+                .toList();
+    }
+
     static String guardedMacro(Session session, String text) {
+        return editedMacro(text, query -> guarded(session, query, 0));
+    }
+
+    /** @param text all that follows a macro's name; it stays as it is if its body cannot be parsed as a query */
+    static String editedMacro(String text, UnaryOperator<String> edit) {
         Fragment macro = new Fragment(text, Lexer.tokens(text));
         int as = macro.closing(0) + 1;
         boolean isTable = macro.at(as + 1).is("table");
         int start = macro.at(as + (isTable ? 1 : 0)).end();
         String select = isTable ? "" : "SELECT";
         try {
-            return text.substring(0, start)
-                    + guarded(session, select + text.substring(start), 0).substring(select.length());
+            return text.substring(0, start) + " "
+                    + edit.apply(select + text.substring(start)).substring(select.length());
         } catch (Refusal e) {
             if (String.valueOf(e.getMessage()).contains(WholeText.COMPLAINT)) {
                 throw e;
@@ -57,21 +110,8 @@ final class WrittenCasts {
         }
     }
 
-    /** Whether a date or time is made of a constant that is neither written out nor a variable. */
-    static boolean castsComputedConstant(Session session, String query, int line) {
-        return Nodes.all(session.syntaxTree(query, line)).stream()
-                .filter(node -> formOf(node).isPresent())
-                .map(cast -> cast.path("child"))
-                .anyMatch(operand -> !Nodes.text(operand, "class").equals("CONSTANT")
-                        && !Nodes.text(operand, "function_name").equals("getvariable")
-                        && Nodes.all(operand).stream()
-                                .noneMatch(node -> Nodes.type(node).equals("COLUMN_REF")));
-    }
-
-    private static Optional<WholeText> formOf(JsonNode node) {
-        return Nodes.text(node, "class").equals("CAST")
-                ? WholeText.of(Nodes.text(node.path("type_expr"), "type_name"))
-                : Optional.empty();
+    private static Optional<WholeText> formOf(JsonNode type) {
+        return WholeText.of(Nodes.text(type, "type_name"));
     }
 
     /** A guarded query with the names that its columns had before. */
@@ -82,19 +122,6 @@ final class WrittenCasts {
                 + ")";
     }
 
-    /** Refuses a string of which DuckDB has made a date or time as it bound the query, if it read only a part. */
-    static void checkLiterals(JsonNode plan, String query) {
-        WrittenCasts casts = new WrittenCasts(query);
-        for (JsonNode node : Nodes.all(plan)) {
-            if (Nodes.type(node).equals("VALUE_CONSTANT")) {
-                WholeText.of(Nodes.text(Types.declared(node), "id"))
-                        .ifPresent(whole -> casts.tokenOf(node)
-                                .map(casts.query::at)
-                                .ifPresent(token -> requireWhole(token, whole)));
-            }
-        }
-    }
-
     private static void requireWhole(Token token, WholeText whole) {
         if (token.kind() == Token.Kind.STRING && !whole.matches(token.text())) {
             throw new Refusal(whole.complaint() + token.text());
@@ -102,66 +129,112 @@ final class WrittenCasts {
     }
 
     /**
-     * Refuses a constant that an implicit cast would read in part.
+     * Refuses a constant that an implicit cast would read in part when the query runs.
      *
      * @param plan of a {@link #guarded} query
-     * @return whether all other text is guarded; it is not in an implicit cast, or one of a list or struct
+     * @param session computes the constants
+     * @return whether all other text is guarded; it is not in an implicit cast, or one of anything but plain text
      */
-    static boolean check(JsonNode plan) {
+    static boolean check(JsonNode plan, Context context, Session session) {
         boolean allGuarded = true;
-        for (JsonNode cast : Nodes.all(plan)) {
-            if (Nodes.type(cast).equals("OPERATOR_CAST") && readsText(cast)) {
-                allGuarded &= checkOperand(Nodes.child(cast, 0), Types.of(cast));
+        for (JsonNode node : Nodes.all(plan)) {
+            if (readsText(node) && !isGuarded(node) && !startsWithComplaint(node)) {
+                allGuarded &= checkConstant(node, context, session);
             }
         }
         return allGuarded;
     }
 
-    static boolean readsText(JsonNode cast) {
+    private static boolean readsText(JsonNode node) {
+        boolean isCast = Nodes.type(node).equals("OPERATOR_CAST");
+        if ((!isCast && !ExprReader.JSON_READERS.contains(Nodes.function(node)))
+                || typesIn(node).noneMatch(id -> WholeText.of(id).isPresent())) {
+            return false;
+        }
         try {
-            return CastWriter.readsText(Types.of(Nodes.child(cast, 0)), Types.of(cast));
+            return !isCast || CastWriter.readsText(Types.of(Nodes.child(node, 0)), Types.of(node));
         } catch (Untranslatable _) {
+            return typesIn(Nodes.child(node, 0)).anyMatch(id -> id.matches("VARCHAR|ENUM|VARIANT"));
+        }
+    }
+
+    private static Stream<String> typesIn(JsonNode expression) {
+        return Nodes.all(Types.declared(expression)).stream().map(type -> Nodes.text(type, "id"));
+    }
+
+    /** Whether the operand is {@link WholeText#MACRO} of a text. */
+    private static boolean isGuarded(JsonNode cast) {
+        JsonNode operand = Nodes.child(cast, 0);
+        JsonNode condition = operand.path("case_checks").path(0).path("when_expr");
+        JsonNode pattern = Nodes.child(Nodes.child(Nodes.child(condition, 1), 0), 1);
+        return Nodes.text(Types.declared(operand), "id").equals("VARCHAR")
+                && WholeText.of(Nodes.text(Types.declared(cast), "id"))
+                        .filter(whole -> whole.pattern().equals(Nodes.text(pattern.path("value"), "value")))
+                        .isPresent();
+    }
+
+    /** Whether it is the guard's own cast, by which its branches get one type. */
+    private static boolean startsWithComplaint(JsonNode node) {
+        return node.has("children")
+                ? startsWithComplaint(Nodes.child(node, 0))
+                : Nodes.text(node.path("value"), "value").contains(WholeText.COMPLAINT);
+    }
+
+    /** Whether the operand is a constant that converts by the rules of {@link CastWriter}. */
+    private static boolean checkConstant(JsonNode cast, Context context, Session session) {
+        if (Nodes.all(cast).stream()
+                .anyMatch(node ->
+                        Nodes.type(node).endsWith("_REF") || Restrictions.CHOICES.contains(Nodes.function(node)))) {
+            return false;
+        }
+        try {
+            ExprReader reader = context.reader(List.of());
+            Expr value = Nodes.type(cast).equals("OPERATOR_CAST")
+                    ? new Expr.Cast(reader.read(Nodes.child(cast, 0)), Types.of(cast), false)
+                    : reader.read(cast);
+            if (value instanceof Expr.Cast attempt) {
+                session.evaluate(SqlWriter.expression(new Expr.Cast(attempt.input(), attempt.to(), false), 0));
+            }
+            return value instanceof Expr.Cast;
+        } catch (Untranslatable _) {
+            return false;
+        } catch (Refusal e) {
+            if (String.valueOf(e.getMessage()).contains(WholeText.COMPLAINT)) {
+                throw e;
+            }
             return false;
         }
     }
 
-    private static boolean checkOperand(JsonNode operand, Type to) {
-        List<JsonNode> nodes = Nodes.all(operand);
-        if (nodes.stream().anyMatch(node -> Nodes.text(node, "value").startsWith(WholeText.COMPLAINT))) {
-            return true;
-        }
-        boolean isConstant = nodes.stream().noneMatch(node -> Nodes.type(node).endsWith("_REF"));
-        Optional<String> doubtful = nodes.stream()
-                .map(node -> Nodes.text(node, "value"))
-                .filter(text -> WholeText.isDoubtful(text)
-                        && WholeText.of(to).filter(whole -> whole.matches(text)).isEmpty())
-                .findFirst();
-        if (isConstant && doubtful.isPresent() && WholeText.of(to).isPresent()) {
-            throw new Refusal(WholeText.of(to).orElseThrow().complaint() + doubtful.get());
-        }
-        return isConstant && doubtful.isEmpty();
-    }
-
-    /** The cast starts at this token, unless it follows its operand. */
-    private void guard(JsonNode cast, int token, WholeText whole) {
-        if (query.at(token).is(":")) {
-            wrap(startOfOperand(cast.path("child"), token), token - 1, CALL, whole.macroArguments());
-        } else if (query.at(token).is("cast") || query.at(token).is("try_cast")) {
-            int last = query.closing(token + 1);
-            while (!query.at(last).is("as")) {
-                last--;
-            }
-            wrap(token + 2, last - 1, CALL, whole.macroArguments());
-        } else if (query.callAt(token).equals("date")) {
-            wrap(token + 2, query.closing(token + 1) - 1, CALL, whole.macroArguments());
-        } else if (Nodes.text(cast.path("child"), "class").equals("CONSTANT")) {
+    private void guard(JsonNode cast, WholeText whole) {
+        if (!wrapOperand(cast, CALL, whole.macroArguments())
+                && Nodes.text(cast.path("child"), "class").equals("CONSTANT")) {
             // A typed literal, such as TIME '03:15:00 PM', can only be a string.
-            IntStream.range(token, query.size())
+            IntStream.range(tokenOf(cast).orElse(query.size()), query.size())
                     .mapToObj(query::at)
                     .filter(each -> each.kind() == Token.Kind.STRING)
                     .findFirst()
                     .ifPresent(literal -> requireWhole(literal, whole));
         }
+    }
+
+    /** A cast starts at its token, unless it follows its operand. That of a typed literal cannot be wrapped. */
+    private boolean wrapOperand(JsonNode cast, String opening, String closing) {
+        int token = tokenOf(cast).orElse(-1);
+        if (query.at(token).is(":")) {
+            wrap(startOfOperand(cast.path("child"), token), token - 1, opening, closing);
+        } else if (query.at(token).is("cast") || query.at(token).is("try_cast")) {
+            int last = query.closing(token + 1);
+            while (!query.at(last).is("as")) {
+                last--;
+            }
+            wrap(token + 2, last - 1, opening, closing);
+        } else if (query.callAt(token).equals("date")) {
+            wrap(token + 2, query.closing(token + 1) - 1, opening, closing);
+        } else {
+            return false;
+        }
+        return true;
     }
 
     /** The tree says where its parts start, but knows nothing of the brackets around them. */

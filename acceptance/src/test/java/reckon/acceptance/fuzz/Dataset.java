@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
@@ -69,6 +70,15 @@ record Dataset(List<Table> tables) {
 
     /** Writes {@code folder/t0/*.parquet} and so on. One table has more rows than a DuckDB vector. */
     static Dataset write(long seed, Path folder) throws IOException, SQLException {
+        return write(seed, folder, sql -> sql);
+    }
+
+    /** The same rows, but no two of their intervals are equal and look different. */
+    static void writeWithoutTwins(long seed, Path folder) throws IOException, SQLException {
+        write(seed, folder, sql -> sql.replace("'24 hours'", "'72 hours'").replace("'1 month'", "'3 months'"));
+    }
+
+    private static Dataset write(long seed, Path folder, UnaryOperator<String> edit) throws IOException, SQLException {
         Dice dice = new Dice(~seed);
         List<Integer> sizes = List.of(
                 dice.between(100, 400),
@@ -82,13 +92,14 @@ record Dataset(List<Table> tables) {
         try (Connection database =
                 Databases.open(Databases.Settings.reading(List.of(Files.createDirectories(folder))))) {
             for (int rows : sizes) {
-                tables.add(table("t" + tables.size(), rows, dice, database, folder));
+                tables.add(table("t" + tables.size(), rows, dice, database, folder, edit));
             }
         }
         return new Dataset(tables);
     }
 
-    private static Table table(String name, int rows, Dice dice, Connection database, Path folder)
+    private static Table table(
+            String name, int rows, Dice dice, Connection database, Path folder, UnaryOperator<String> edit)
             throws IOException, SQLException {
         boolean unique = dice.percent(55);
         String row = unique ? "i" : dice.of("i // 2", "i // 3", "i // 6");
@@ -98,7 +109,7 @@ record Dataset(List<Table> tables) {
                 .toList()) {
             Term column = new Term(name + (char) ('a' + columns.size() - 1), domain.family());
             columns.add(column);
-            values.add(values(domain, row, dice) + " AS " + column.sql());
+            values.add(edit.apply(values(domain, row, dice)) + " AS " + column.sql());
         }
         Path target = Files.createDirectories(folder.resolve(name));
         int files = dice.between(1, 5);

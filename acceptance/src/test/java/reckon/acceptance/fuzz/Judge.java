@@ -39,6 +39,7 @@ final class Judge implements AutoCloseable {
     private final Engine engine;
     private final Path folder;
     private final Path input;
+    private final long dataSeed;
     private final Dataset data;
     private final LocalSite site = new LocalSite();
     private final Catalog catalog;
@@ -47,10 +48,10 @@ final class Judge implements AutoCloseable {
     Judge(Engine engine, long dataSeed, Path folder) throws IOException, SQLException {
         this.engine = engine;
         this.folder = folder;
+        this.dataSeed = dataSeed;
         input = folder.resolve("input");
         data = Dataset.write(dataSeed, input);
-        catalog = Catalog.shared(
-                site, input.toString(), folder.resolve("warehouse").toString());
+        catalog = catalogOf(input);
         comparer = Databases.open(Databases.Settings.reading(List.of(folder)));
     }
 
@@ -70,17 +71,50 @@ final class Judge implements AutoCloseable {
             }
             engine.run(pipeline.sql(), setting, catalog, input, actual);
         } catch (RuntimeException e) {
-            return runReference(pipeline, outputs.resolve("excuse"))
+            return runReference(pipeline, input, outputs.resolve("excuse"))
                     .orElse(new Verdict(Outcome.ENGINE_FAILS, e + " at " + e.getStackTrace()[0]));
         }
-        Optional<Verdict> failure = pipeline.leavesChoices() ? Optional.empty() : runReference(pipeline, expected);
-        return failure.orElseGet(() -> compare(pipeline, expected, actual));
+        Optional<Verdict> failure =
+                pipeline.leavesChoices() ? Optional.empty() : runReference(pipeline, input, expected);
+        Verdict verdict = failure.orElseGet(() -> compare(pipeline, expected, actual));
+        boolean showsOtherTwins = verdict.outcome() == Outcome.DIFFERS
+                && !pipeline.leavesChoices()
+                && OutputComparison.of(comparer, withOneFormOfIntervals(expected), withOneFormOfIntervals(actual))
+                        .isEqual();
+        return showsOtherTwins ? judgeTwins(pipeline, setting, other, actual) : verdict;
+    }
+
+    /**
+     * Of {@code 1 month} and {@code 30 days} in one group, DuckDB shows the first to arrive. The engine may show the other
+     * only if a second plan makes the same choices, and if it equals DuckDB exactly on the same rows without such twins.
+     */
+    private Verdict judgeTwins(RandomPipeline pipeline, Setting setting, Setting other, Path actual) {
+        Path second = actual.resolveSibling("second");
+        engine.run(pipeline.sql(), other, catalog, input, second);
+        Verdict verdict = compare(pipeline, second, actual);
+        if (verdict.outcome().isFault()) {
+            return verdict;
+        }
+        Path plain = actual.resolveSibling("input-without-twins");
+        try {
+            Dataset.writeWithoutTwins(dataSeed, plain);
+        } catch (IOException | SQLException e) {
+            throw new IllegalStateException(e);
+        }
+        Path expected = actual.resolveSibling("reference-without-twins");
+        Path found = actual.resolveSibling("engine-without-twins");
+        engine.run(pipeline.sql(), setting, catalogOf(plain), plain, found);
+        return runReference(pipeline, plain, expected).orElseGet(() -> compare(pipeline, expected, found));
+    }
+
+    private Catalog catalogOf(Path rows) {
+        return Catalog.shared(site, rows.toString(), folder.resolve("warehouse").toString());
     }
 
     /** Empty if it succeeds. */
-    private Optional<Verdict> runReference(RandomPipeline pipeline, Path out) {
+    private Optional<Verdict> runReference(RandomPipeline pipeline, Path rows, Path out) {
         try {
-            new ReferenceRun(input, null, Engine.VARIABLES, Map.of(), Engine.TIME_ZONE, 1, true)
+            new ReferenceRun(rows, null, Engine.VARIABLES, Map.of(), Engine.TIME_ZONE, 1, true)
                     .run("random.sql", pipeline.sql(), out);
             return Optional.empty();
         } catch (ReckonException e) {
@@ -90,10 +124,6 @@ final class Judge implements AutoCloseable {
 
     private Verdict compare(RandomPipeline pipeline, Path expected, Path actual) {
         OutputComparison comparison = OutputComparison.of(comparer, expected, actual);
-        if (!comparison.isEqual() && !pipeline.leavesChoices()) {
-            comparison =
-                    OutputComparison.of(comparer, withOneFormOfIntervals(expected), withOneFormOfIntervals(actual));
-        }
         Outcome equal = pipeline.leavesChoices() ? Outcome.EQUALS_OTHER_PLAN : Outcome.EQUALS_REFERENCE;
         if (comparison.isEqual()) {
             return new Verdict(equal, "");

@@ -95,6 +95,7 @@ class TextCastsTest {
                 "SELECT to_json(s)::TIMESTAMP FROM t",
                 "SELECT list_transform([s], x -> x::TIMESTAMP) FROM t",
                 "SELECT TIMESTAMP @",
+                "SELECT (s COLLATE nocase)::TIMESTAMP FROM t",
                 "SELECT hour(@::TIMESTAMP), hour(TIMESTAMP @)",
                 "SELECT hour(trim(@)::TIMESTAMP)",
                 "SELECT date_diff('hour', moment, @) FROM t",
@@ -119,7 +120,10 @@ class TextCastsTest {
             })
     void theEngineAndTheReferenceFailAlike(String query, @TempDir Path out) {
         engine.check(pipeline(query, CLEAN), InProcess.OPTIONS);
-        String sql = pipeline(query, AFTERNOON);
+        assertBothFail(pipeline(query, AFTERNOON), out);
+    }
+
+    private static void assertBothFail(String sql, Path out) {
         assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContainingAll("not wholly", AFTERNOON);
         assertThatThrownBy(() ->
                         ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
@@ -160,12 +164,41 @@ class TextCastsTest {
                 .containsExactly("null,1");
     }
 
+    /** No string in these pipelines has the text, which stands for {@code #}. */
     @ParameterizedTest
-    @ValueSource(strings = {"hour(#::TIMESTAMP)", "hour_of(#)"})
-    void aComputedConstantFails(String call) {
-        String query = "SELECT " + call.replace("#", "strftime(TIMESTAMP @, '%Y-%m-%d %I:%M:%S %p')");
-        assertThatThrownBy(() -> engine.run(pipeline(query, CLEAN), InProcess.OPTIONS))
-                .hasMessageContainingAll("not wholly", AFTERNOON);
+    @ValueSource(
+            strings = {
+                "SELECT hour(#::TIMESTAMP)",
+                "SELECT hour_of(#)",
+                "SELECT hour(([#]::TIMESTAMP[])[1])",
+                "SELECT (TIMESTAMP '2027-01-04 03:15' = #)::INT + 1",
+                "SELECT # AS s, hour(s::TIMESTAMP)",
+                "SELECT hour((# COLLATE nocase)::TIMESTAMP_NS)",
+                "SELECT hour(cast_to_type(#, NULL::TIME))",
+                "SELECT hour((('{a: ' || # || '}')::STRUCT(a TIMESTAMP)).a)",
+                "FROM unnest([#]::TIMESTAMP[])",
+                "SELECT to_json(#) AS j, hour(j::TIMESTAMP)",
+                "SELECT hour(moment_of(to_json(#)))",
+                "SELECT hour(#::VARIANT::TIMESTAMP)",
+                "SELECT hour((('{\"a\": [\"' || # || '\"]}' -> 'a')::TIMESTAMP(3)[])[1])",
+                "SELECT hour(TRY_CAST(to_json({'n': 'x', 'date': #}) AS STRUCT(n INT, date TIME WITHOUT TIME ZONE)).date)",
+                "SELECT hour(cast_to_type(to_json([#]), NULL::TIMESTAMP[])[1])",
+                "FROM unnest(from_json(to_json(['x', #]), '[\"TIMESTAMP\"]'))",
+                "SELECT (TIMESTAMP '2027-01-04 03:15' = #)::INT + 1 FROM t LIMIT 100 PERCENT",
+                "FROM t WHERE moment = # LIMIT 100 PERCENT"
+            })
+    void aComputedConstantFails(String query, @TempDir Path out) {
+        String sql = pipeline(query.replace("#", "strftime(TIMESTAMP @, '%Y-%m-%d %I:%M:%S %p')"), CLEAN);
+        engine.check(sql.replace("%I:%M:%S %p", "%H:%M:%S"), InProcess.OPTIONS);
+        assertBothFail(sql, out);
+    }
+
+    @Test
+    void aConstantUnderTryGivesNullAndOneThatIsNotReachedDoesNoHarm() {
+        String query = "SELECT hour(TRY(@::TIMESTAMP)), hour(TRY_CAST([trim(@)] AS TIME[])[1]),"
+                + " CASE WHEN s = '' THEN hour(@::TIMESTAMP) ELSE 7 END FROM t";
+        assertThat(rows(engine.run(pipeline(query, AFTERNOON), InProcess.OPTIONS)))
+                .containsExactly("null,null,7");
     }
 
     @ParameterizedTest
@@ -188,10 +221,17 @@ class TextCastsTest {
                 .containsExactly("[NULL],[NULL]");
     }
 
-    @Test
-    void aStatementThatRunsWholeIsRefusedWhereItsCastCannotBeGuarded() {
-        assertThatThrownBy(
-                        () -> engine.run(pipeline("FROM t WHERE s = moment LIMIT 5 PERCENT", CLEAN), InProcess.OPTIONS))
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s = moment",
+                "strftime(s::TIMESTAMP, '%Y-%m-%d %I:%M:%S %p') = moment",
+                "from_json(to_json([s]), '[\"TIMESTAMP\"]')[1] = moment",
+                "s::VARIANT::TIMESTAMP = moment"
+            })
+    void aStatementThatRunsWholeIsRefusedWhereItsCastCannotBeGuarded(String condition) {
+        String query = "FROM t WHERE " + condition + " LIMIT 5 PERCENT";
+        assertThatThrownBy(() -> engine.run(pipeline(query, CLEAN), InProcess.OPTIONS))
                 .hasMessageContaining("split it into two");
     }
 }

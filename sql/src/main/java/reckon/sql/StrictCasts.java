@@ -1,0 +1,204 @@
+package reckon.sql;
+
+import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the casts of text to dates, times and intervals in a database that binds. DuckDB computes constant arguments
+ * as it binds, so those casts are in no plan, and {@link CastWriter} never sees them. Here they obey {@link WholeText}.
+ * Each value calls back into Java, which is too slow for a database that reads rows.
+ *
+ * @param ordinary a connection to an ordinary database, whose casts do the conversion
+ * @param known by the SQL of the cast; DuckDB computes a constant again for each call around it
+ * @param partial if not null, gets a complaint for each text that DuckDB would read in part, and a cast gives NULL
+ *     instead of failing
+ */
+record StrictCasts(
+        long ordinary, Map<String, Outcome> known, @Nullable List<String> partial) {
+    static final List<String> TARGETS = List.of(
+            "DATE",
+            "TIME",
+            "TIME_NS",
+            "TIMETZ",
+            "TIMESTAMP",
+            "TIMESTAMP_S",
+            "TIMESTAMP_MS",
+            "TIMESTAMP_NS",
+            "TIMESTAMPTZ",
+            "TIMESTAMPTZ_NS",
+            "INTERVAL");
+
+    /** A {@code duckdb_string_t}, which starts with its length. */
+    private static final long STRING_BYTES = 16;
+
+    private static final ScopedValue<StrictCasts> CURRENT = ScopedValue.newInstance();
+    private static final long CALLBACK = callback();
+
+    /** What DuckDB's own cast makes of a text. */
+    sealed interface Outcome {
+        /** @param bytes as a vector holds them */
+        record Value(MemorySegment bytes) implements Outcome {}
+
+        record Failure(String message) implements Outcome {}
+    }
+
+    /** @param database has one thread, and is used only within {@link #during} */
+    static void register(Connection database) {
+        long connection = CastApi.handleOf(database);
+        String nulls = "SELECT " + Sql.commas(TARGETS, name -> "NULL::" + name) + ", NULL::VARCHAR";
+        try (Arena arena = Arena.ofConfined()) {
+            long types = arena.allocate(CastApi.RESULT).address();
+            require(CastApi.QUERY.call(connection, arena.allocateFrom(nulls).address(), types));
+            long text = CastApi.COLUMN_LOGICAL_TYPE.call(types, TARGETS.size());
+            for (int index = 0; index < TARGETS.size(); index++) {
+                long target = CastApi.COLUMN_LOGICAL_TYPE.call(types, index);
+                long cast = CastApi.CREATE_CAST_FUNCTION.call();
+                CastApi.CAST_FUNCTION_SET_SOURCE_TYPE.call(cast, text);
+                CastApi.CAST_FUNCTION_SET_TARGET_TYPE.call(cast, target);
+                CastApi.CAST_FUNCTION_SET_EXTRA_INFO.call(cast, index + 1L);
+                CastApi.CAST_FUNCTION_SET_FUNCTION.call(cast, CALLBACK);
+                require(CastApi.REGISTER_CAST_FUNCTION.call(connection, cast));
+                destroy(CastApi.DESTROY_CAST_FUNCTION, cast, arena);
+                destroy(CastApi.DESTROY_LOGICAL_TYPE, target, arena);
+            }
+            destroy(CastApi.DESTROY_LOGICAL_TYPE, text, arena);
+            CastApi.DESTROY_RESULT.call(types);
+        }
+    }
+
+    private static void require(long state) {
+        if ((int) state != 0) {
+            throw new IllegalStateException("DuckDB refused to replace a cast");
+        }
+    }
+
+    private static void destroy(CastApi destructor, long handle, Arena arena) {
+        destructor.call(arena.allocateFrom(JAVA_LONG, handle).address());
+    }
+
+    /** @param ordinary on a database without these casts, in the same time zone, and used only by this thread */
+    static <T> T during(Session ordinary, Supplier<T> work) {
+        return ScopedValue.where(
+                        CURRENT, new StrictCasts(CastApi.handleOf(ordinary.connection()), new HashMap<>(), null))
+                .call(work::get);
+    }
+
+    /** Refuses a query in which an ordinary database would read a part of some text as it binds. */
+    static void requireNoPartialConstant(Session strict, String query) {
+        List<String> partial = new ArrayList<>();
+        try {
+            ScopedValue.where(CURRENT, new StrictCasts(CURRENT.get().ordinary, CURRENT.get().known, partial))
+                    .run(() -> strict.plan(query, 0));
+        } catch (Refusal _) {
+            // A cast that gave NULL instead of failing can cause this. The statement's own plan tells of real faults.
+        }
+        if (!partial.isEmpty()) {
+            throw new Refusal(partial.getFirst());
+        }
+    }
+
+    private static long callback() {
+        FunctionDescriptor signature = FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
+        try {
+            return Linker.nativeLinker()
+                    .upcallStub(
+                            MethodHandles.lookup().findStatic(StrictCasts.class, "execute", signature.toMethodType()),
+                            signature,
+                            Arena.global())
+                    .address();
+        } catch (ReflectiveOperationException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Whatever escaped from here would end the process. */
+    @SuppressWarnings("unused") // DuckDB calls it.
+    private static boolean execute(long call, long rows, long input, long output) {
+        try (Arena arena = Arena.ofConfined()) {
+            try {
+                return CURRENT.get().castRows(call, rows, input, output, arena);
+            } catch (Throwable e) {
+                CastApi.CAST_FUNCTION_SET_ERROR.call(
+                        call, arena.allocateFrom(e.toString()).address());
+                return false;
+            }
+        }
+    }
+
+    private boolean castRows(long call, long rows, long input, long output, Arena arena) {
+        String type = TARGETS.get((int) CastApi.CAST_FUNCTION_GET_EXTRA_INFO.call(call) - 1);
+        long texts = CastApi.VECTOR_GET_DATA.call(input);
+        long validity = CastApi.VECTOR_GET_VALIDITY.call(input);
+        long values = CastApi.VECTOR_GET_DATA.call(output);
+        String failure = "";
+        for (long row = 0; row < rows; row++) {
+            boolean isNull = (byte) CastApi.VALIDITY_ROW_IS_VALID.call(validity, row) == 0;
+            switch (isNull ? new Outcome.Failure(failure) : cast(textAt(texts + row * STRING_BYTES), type)) {
+                case Outcome.Value(MemorySegment bytes) ->
+                    CastApi.MEMORY.asSlice(values + row * bytes.byteSize()).copyFrom(bytes);
+                case Outcome.Failure(String message) -> {
+                    // This makes the row NULL, and only what is returned makes it an error.
+                    failure = failure.isEmpty() ? message : failure;
+                    CastApi.CAST_FUNCTION_SET_ROW_ERROR.call(
+                            call, arena.allocateFrom(failure).address(), row, output);
+                }
+            }
+        }
+        return failure.isEmpty() || partial != null;
+    }
+
+    private static String textAt(long string) {
+        MemorySegment bytes =
+                CastApi.MEMORY.asSlice(CastApi.STRING_T_DATA.call(string), CastApi.MEMORY.get(JAVA_INT, string));
+        return new String(bytes.toArray(JAVA_BYTE), UTF_8);
+    }
+
+    private Outcome cast(String text, String type) {
+        WholeText form = WholeText.of(type).orElseThrow();
+        int bytes = form == WholeText.DATE ? Integer.BYTES : form == WholeText.INTERVAL ? 2 * Long.BYTES : Long.BYTES;
+        Outcome outcome =
+                known.computeIfAbsent("SELECT CAST(" + Sql.literal(text) + " AS " + type + ")", sql -> ask(sql, bytes));
+        if (outcome instanceof Outcome.Failure || form.matches(text)) {
+            return outcome;
+        }
+        if (partial != null) {
+            partial.add(form.complaint() + text);
+        }
+        return new Outcome.Failure(form.complaint() + text);
+    }
+
+    private Outcome ask(String sql, int bytes) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment result = arena.allocate(CastApi.RESULT);
+            try {
+                if ((int) CastApi.QUERY.call(ordinary, arena.allocateFrom(sql).address(), result.address()) != 0) {
+                    String message = CastApi.MEMORY.getString(CastApi.RESULT_ERROR.call(result.address()));
+                    return new Outcome.Failure(message.replaceAll("(?s)^Conversion Error: |\n+LINE \\d+:.*", ""));
+                }
+                long chunk = CastApi.FETCH_CHUNK.callWithResult(result);
+                long data = CastApi.VECTOR_GET_DATA.call(CastApi.DATA_CHUNK_GET_VECTOR.call(chunk, 0));
+                byte[] value = CastApi.MEMORY.asSlice(data, bytes).toArray(JAVA_BYTE);
+                destroy(CastApi.DESTROY_DATA_CHUNK, chunk, arena);
+                return new Outcome.Value(MemorySegment.ofArray(value));
+            } finally {
+                CastApi.DESTROY_RESULT.call(result.address());
+            }
+        }
+    }
+}
