@@ -30,15 +30,43 @@ Say what is accepted, and refuse the rest ("Read every CSV dialect with one read
 |---|---|---|
 | How do rejects reach a table? | A second source over the same files, and two statements added to the SQL. The scheduler knows nothing of them. | A side output of the scan reads once, but a source may be scanned by several stages, or stop at a limit, so its rejects would depend on the plan. Not built. |
 | Where does a record with a broken quote end? | At its line's end, and a file with `store_rejects` is not cut. | With pieces, the neighbours of a cut can disagree about a broken quote, so rejects would depend on the split size. |
-| A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So under a first column of text, a label or an empty first field in the last four records only starts a second reading, and the line is refused if it is the sum of those above. |
+| A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So see [below](#lines-whose-values-fit). |
 | Is `1.10` a code? | Only if `1.1` is in the same sample. | Every amount in cents has such zeros. |
 | `01/02/2027`? | The file's own start must show the order. | 0.2.0 lent one file's order to all with the same header. |
 | `Depot 7,,` directly above words? | Refused without a declared name. | It cannot be told from the header `id,,` above a record of words. |
-| UTF-8 without a mark, under `encoding = 'windows-1252'`? | Refused if the whole file is UTF-8 and has more than ASCII. | Reading it as named, our first choice, made a second customer `KÃ¶ln` when one depot changed its export. Real Windows-1252 is almost never UTF-8 throughout. |
+| UTF-8 without a mark, under `encoding = 'windows-1252'`? | Refused if the whole file is UTF-8 and has more than ASCII, or one field is and has a Latin letter, a sign or two letters in a row. | Reading it as named, our first choice, made a second customer `KÃ¶ln` when one depot changed its export. Real Windows-1252 is almost never UTF-8 throughout, but a field can be: `Fuß“` and `CAFÉ’S` are, as a letter of N'Ko and a phonetic one. |
 
 The JDK's gzip reader ends in silence at anything that is not another member, so Commons Compress reads gzip. The zstd reader overlooks up to
 three bytes after a frame; three zeros are appended, which makes any such rest a bad frame. Four files, cut at 1,459 lengths, were all
 refused. A flipped bit is found only if the writer gave a checksum, which DuckDB's zstd does not.
+
+## Lines whose values fit
+
+No grammar refuses `Total,,30` in columns of text, text and number. 0.3.0 looked for a label in the last four records, and refused if any one
+number added up. That missed a total at the top, and refused the customer in `Shell,1,5`, `Total,1,7`.
+
+Now the first two and last four records are suspects, and a second reading decides (`EndLines`, `TotalsLine`). The less a line looks like a total,
+the more records it must be the sum of, since `10`, `20`, `30` is what people write by hand:
+
+| The line | Addends |
+|---|---|
+| A bare label, and otherwise only sums, gaps, the count, or what all records share | 1 |
+| A label, values of its own, and a gap that no record has | 2 |
+| A label and no gap | 3 |
+| No label, only exact sums, and a gap | 3; without a first field, 2 in three columns and 1 in more |
+
+The second reading stops once the addends are ten times the suspect, so an ordinary record costs a few rows. What stays a record, since nothing tells it from one:
+`,30` under two rows of two columns, `END,,`, and a note under a first column of names.
+
+## Numbers that are text
+
+One `n/a` makes a column text, and `max` then gave `n/a` or `9`. Detecting a number, and failing at the `n/a`, would break pipelines that clean the column
+with `TRY_CAST`, and those that pass codes such as `1`, `2`, `GUEST` on. So the type stays, and the bound pipeline is searched for an order over such a column (`TextOrders`).
+
+## Rejects under faults
+
+The first test on real processes failed before any fault. The rejects' sample is empty, the driver gives NaN for the mean of nothing, and a stage
+of a million estimated rows got no task. The cases of a few lines had never been large enough to be partitioned.
 
 ## Size
 

@@ -30,6 +30,14 @@ converts it or raises. It needs to know each leaf's meaning, which the footer ha
 | Another kind of file in a folder | Refused by name, but for notes, checksums and markers | Reading all, as Spark does: `b.csv.tmp` would be billed. A glob is the way on. |
 | A file of a Delta table, named in full | Read | Refusing would leave no way to look at one |
 
+## Files that are each right, and wrong together
+
+| Question | Chosen | What lost |
+|---|---|---|
+| `cat a.parquet b.parquet` read one file's rows | The footer's chunks, indexes and Bloom filters must reach the footer. What they leave out is as long as what stands before the last file, so the seam `PAR1PAR1` is sought there. A usual file costs no read. | Refusing any gap: older writers put metadata after each chunk, and give no length for a Bloom filter. Searching the gap itself misses a first file that is shorter than the last. |
+| Durations of Arrow, which Parquet stores as bare numbers | The unit is read from Arrow's schema in the footer, with Arrow's own classes, and must agree if the column is read | Reading them as `INTERVAL` changes the type under pipelines that work. |
+| `a (1).csv` | Refused if name and fingerprint both say that it is a copy | By content alone: two depots may send equal files. By name alone: a browser numbers the `export.csv` of different depots so. |
+
 ## The hunt
 
 Each file went through a real cluster in Berlin's zone, and its output was compared with the values written.
