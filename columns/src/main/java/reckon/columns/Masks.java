@@ -122,9 +122,15 @@ final class Masks {
 
     private static byte[] equalTo(Bytes strings, int rows, byte[] word) {
         int[] offsets = strings.offsets();
+        byte[] data = strings.data();
+        int headBytes = Math.min(word.length, Long.BYTES - 1);
+        long head = Memory.getPartialLong(word, 0, headBytes);
         byte[] mask = new byte[rows];
         for (int i = 0; i < rows; i++) {
-            mask[i] = bit(offsets[i + 1] - offsets[i] == word.length && standsAt(strings.data(), offsets[i], word));
+            // One branch, which is seldom taken: the length alone is often the same.
+            long differences = (offsets[i + 1] - offsets[i] - word.length)
+                    | (Memory.getPartialLong(data, offsets[i], Math.min(headBytes, data.length - offsets[i])) ^ head);
+            mask[i] = bit(differences == 0 && standsAt(data, offsets[i], word));
         }
         return mask;
     }

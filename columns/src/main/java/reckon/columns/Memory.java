@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 /** Reads and writes byte arrays eight bytes at a time, the lowest byte first. */
 public final class Memory {
     /** With this much room after its end, {@link #append} copies a short value in two moves. */
-    static final int SHORT_COPY_BYTES = 16;
+    public static final int SHORT_COPY_BYTES = 16;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -34,7 +34,7 @@ public final class Memory {
     }
 
     /** Copies a value, and may overwrite up to {@link #SHORT_COPY_BYTES} after it, which the target must have. */
-    static void append(byte[] source, int from, byte[] target, int to, int length) {
+    public static void append(byte[] source, int from, byte[] target, int to, int length) {
         if (length <= SHORT_COPY_BYTES && from <= source.length - SHORT_COPY_BYTES) {
             putLong(target, to, getLong(source, from));
             putLong(target, to + 8, getLong(source, from + 8));

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Memory;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
@@ -29,12 +30,16 @@ final class ColumnReader {
         void add(int row, BadRecord record);
     }
 
+    private static final int MAX_GUESS_BYTES = 64;
+
     private final Records records;
     private final CsvColumn column;
     private final int position;
     private final Type type;
     private final TextType textType;
     private final Queries queries;
+    /** A guess, from the last window. */
+    private int bytesPerText = 8;
 
     ColumnReader(Records records, CsvColumn column, int position, Type type, Queries queries) {
         this.records = records;
@@ -46,6 +51,7 @@ final class ColumnReader {
     }
 
     Vector read(int[] rows, int count, Misfits misfits) {
+        records.locate(rows, count, position);
         if (type.equals(Type.VARCHAR)) {
             return texts(rows, count, misfits);
         }
@@ -54,7 +60,7 @@ final class ColumnReader {
         int present = 0;
         boolean allUsual = true;
         for (int i = 0; i < count; i++) {
-            Field field = records.field(rows[i], position, column.neverNull());
+            Field field = records.located(i, column.neverNull());
             if (field == null) {
                 nulls = nulls == null ? new boolean[count] : nulls;
                 nulls[i] = true;
@@ -72,21 +78,20 @@ final class ColumnReader {
     }
 
     private Vector texts(int[] rows, int count, Misfits misfits) {
-        int bytes = 0;
-        for (int i = 0; i < count; i++) {
-            bytes += records.length(rows[i], position);
-        }
-        byte[] data = new byte[bytes];
+        byte[] data = new byte[count * bytesPerText + Memory.SHORT_COPY_BYTES];
         int[] offsets = new int[count + 1];
         boolean[] nulls = null;
         for (int i = 0; i < count; i++) {
-            Field field = records.field(rows[i], position, column.neverNull());
+            Field field = records.located(i, column.neverNull());
             if (field == null) {
                 nulls = nulls == null ? new boolean[count] : nulls;
                 nulls[i] = true;
+            } else if (data.length - offsets[i] - Memory.SHORT_COPY_BYTES < field.end - field.start) {
+                data = Arrays.copyOf(data, 2 * data.length + field.end - field.start);
             }
             offsets[i + 1] = field == null ? offsets[i] : field.copy(data, offsets[i]);
         }
+        bytesPerText = Math.min(MAX_GUESS_BYTES, offsets[count] / Math.max(1, count) + 2);
         if (Utf8.firstInvalid(data, offsets, count) >= 0) {
             for (int i = 0; i < count; i++) {
                 byte[] one = Arrays.copyOfRange(data, offsets[i], offsets[i + 1]);

@@ -3,7 +3,9 @@ package reckon.input.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import reckon.columns.Memory;
 import reckon.input.text.TextType;
+import reckon.input.text.UsualValues;
 
 /** Where the content of one field lies, without its quotes and padding. It is moved from field to field. */
 final class Field {
@@ -51,7 +53,7 @@ final class Field {
     }
 
     boolean isBlank() {
-        return quoted ? start == end : toString().isBlank();
+        return start == end || (!quoted && text[start] <= ' ' && toString().isBlank());
     }
 
     long usual(TextType type) {
@@ -59,13 +61,13 @@ final class Field {
     }
 
     boolean is(byte[] word) {
-        return word.length == end - start && Arrays.equals(text, start, end, word, 0, word.length);
+        return word.length == end - start && (start == end || Arrays.equals(text, start, end, word, 0, word.length));
     }
 
-    /** Copies the content without its escapes, and returns where it ends. */
+    /** Copies the content without its escapes, and returns where it ends. The target needs room for {@link Memory#append}. */
     int copy(byte[] target, int offset) {
-        if (!quoted) {
-            System.arraycopy(text, start, target, offset, end - start);
+        if (!quoted || UsualValues.indexOf(text, start, end, (byte) syntax.escape()) == end) {
+            Memory.append(text, start, target, offset, end - start);
             return offset + end - start;
         }
         int written = offset;
@@ -81,7 +83,7 @@ final class Field {
         if (!quoted) {
             return new String(text, start, end - start, UTF_8);
         }
-        byte[] content = new byte[end - start];
+        byte[] content = new byte[end - start + Memory.SHORT_COPY_BYTES];
         return new String(content, 0, copy(content, 0), UTF_8);
     }
 }

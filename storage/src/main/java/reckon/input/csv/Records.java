@@ -20,20 +20,33 @@ final class Records {
     private final CsvDialect dialect;
     private final TextBuffer text;
     private final Consumer<BadRecord> bad;
-    private final Splitter splitter;
+    private final FieldEnds ends;
+    private final int delimiterBytes;
     private final Field field;
     private final int columns;
     private final RepeatedHeader header;
     private final byte[][] nullTexts;
     private final int longestNull;
     private int rows;
+    /** By row, where it starts and how many fields it has. The fields are found only when they are asked for. */
+    private int[] starts = new int[64];
+
+    private int[] widths = new int[starts.length];
+    /** The rows and the column that were last located, and where those fields start and end. */
+    private int[] locatedRows = {};
+
+    private int locatedColumn;
+    private int[] fieldStarts = {};
+    private int[] fieldEnds = {};
 
     /** @param bad is told of each line that is neither a record nor blank, and may throw */
     Records(CsvDialect dialect, TextBuffer text, Consumer<BadRecord> bad) {
         this.dialect = dialect;
         this.text = text;
         this.bad = bad;
-        splitter = new Splitter(dialect.syntax());
+        ends = new FieldEnds(dialect.syntax(), text);
+        ends.search();
+        delimiterBytes = dialect.syntax().delimiter().getBytes(UTF_8).length;
         field = new Field(dialect.syntax());
         columns = dialect.columns().size();
         header = new RepeatedHeader(dialect);
@@ -47,6 +60,7 @@ final class Records {
     /** Moves on, and returns whether there was more text. A window may have no rows. */
     boolean advance(int maxFields) {
         rows = 0;
+        locatedColumn = columns;
         int start = text.position;
         while (true) {
             split(maxFields);
@@ -56,6 +70,7 @@ final class Records {
             if (!text.refill()) {
                 return false;
             }
+            ends.search();
             start = text.position;
         }
     }
@@ -67,30 +82,30 @@ final class Records {
     private void split(int maxFields) {
         byte[] bytes = text.bytes;
         field.text = bytes;
-        splitter.forgetText();
         for (int work = 0; text.position < text.filled && work < maxFields; ) {
             int from = text.position;
             // Files that were joined end to end may each have brought a byte-order mark.
             if (bytes[from] < 0 && from + CsvFile.MARK_BYTES < text.filled && CsvFile.isMarked(bytes, from)) {
                 from += CsvFile.MARK_BYTES;
             }
-            int mark = rows * (columns + 1);
-            int next = splitter.split(bytes, from, text.filled, text.isLast(), mark);
+            int next = ends.split(from);
             if (next == Splitter.INCOMPLETE) {
                 if (text.filled - from > dialect.syntax().maxLineBytes()) {
                     // Nothing shows where to go on, so not even store_rejects can.
-                    bad.accept(describe(from, text.filled, null, String.valueOf(splitter.fault())));
+                    bad.accept(describe(from, text.filled, null, String.valueOf(ends.fault())));
                     throw new ReckonException(DATA, "one of its lines is longer than max_line_size.");
                 }
                 return;
             }
             text.position = next;
-            String fault = splitter.fault();
-            if (fault == null && isBlank(bytes, from, mark)) {
-                continue;
+            String fault = ends.fault();
+            if (fault == null && !isSurelyRecord(begin(from))) {
+                if (isBlank()) {
+                    continue;
+                }
+                fault = faultOfFields(from);
             }
             work += columns + 1;
-            fault = fault == null ? faultOfFields(from, mark) : fault;
             if (fault == null) {
                 rows++;
             } else {
@@ -100,45 +115,94 @@ final class Records {
         }
     }
 
-    /** A lone {@code ""} is how a file of one column writes NULL. */
-    private boolean isBlank(byte[] bytes, int from, int mark) {
-        if (bytes[from] > '"'
-                && splitter.end(mark) > from
-                && bytes[from] != dialect.syntax().quote()) {
-            return false;
+    /** Makes a line the next row, which does not count yet, and returns its first field. */
+    private Field begin(int from) {
+        if (rows == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * rows);
+            widths = Arrays.copyOf(widths, 2 * rows);
         }
-        for (int i = mark; i < mark + splitter.fields(); i++) {
-            if (!field.at(splitter.start(i), splitter.end(i)).isBlank()) {
+        starts[rows] = from;
+        widths[rows] = ends.fields();
+        return field.at(from, ends.end(from, 0));
+    }
+
+    private boolean isSurelyRecord(Field first) {
+        return ends.fields() == columns && !first.isBlank() && !header.mayStartWith(first);
+    }
+
+    /** A lone {@code ""} is how a file of one column writes NULL. */
+    private boolean isBlank() {
+        for (int column = 0, start = starts[rows]; column < ends.fields(); column++) {
+            int end = ends.end(start, 0);
+            if (!field.at(start, end).isBlank()) {
                 return false;
             }
+            start = end + delimiterBytes;
         }
         return columns > 1 || !field.quoted;
     }
 
-    private @Nullable String faultOfFields(int from, int mark) {
-        int fields = splitter.fields();
-        if (fields < columns && dialect.rules().nullPadding()) {
-            splitter.pad(mark, columns);
-        } else if (fields != columns) {
+    private @Nullable String faultOfFields(int from) {
+        int fields = ends.fields();
+        if (fields > columns || (fields < columns && !dialect.rules().nullPadding())) {
             boolean atTop = text.offset + from <= dialect.firstRecord() + 2;
             return "expected " + columns + (columns == 1 ? " field" : " fields") + ", but found " + fields + " in "
                     + BadRecord.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }
-        boolean isHeader = header.mayStartWith(field.at(splitter.start(mark), splitter.end(mark)))
-                && header.is(i -> field.at(splitter.start(mark + i), splitter.end(mark + i)));
-        return isHeader ? "it repeats the header" : null;
+        return header.mayStartWith(at(rows, 0)) && header.is(column -> at(rows, column))
+                ? "it repeats the header"
+                : null;
+    }
+
+    private Field at(int row, int column) {
+        if (column >= widths[row]) {
+            return field.at(1, 0);
+        }
+        int start = startAfter(starts[row], column);
+        return field.at(start, ends.end(start, 0));
+    }
+
+    private int startAfter(int start, int fields) {
+        return fields == 0 ? start : ends.end(start, fields - 1) + delimiterBytes;
     }
 
     /** A field of the window, until the next call; null if it stands for NULL. */
     @Nullable
     Field field(int row, int column, boolean neverNull) {
-        int mark = row * (columns + 1) + column;
-        field.at(splitter.start(mark), splitter.end(mark));
-        if (field.isMissing()) {
-            return null;
+        return unlessNull(at(row, column), neverNull);
+    }
+
+    /** Finds one column in many rows, for {@link #located}. It goes on from the last call's, if that stands before. */
+    void locate(int[] wanted, int count, int column) {
+        if (column <= locatedColumn || !Arrays.equals(wanted, 0, count, locatedRows, 0, locatedRows.length)) {
+            locatedRows = Arrays.copyOf(wanted, count);
+            locatedColumn = -1;
+            fieldStarts = new int[count];
+            fieldEnds = new int[count];
+            for (int i = 0; i < count; i++) {
+                fieldEnds[i] = starts[wanted[i]] - delimiterBytes;
+            }
         }
-        return field.end - field.start <= longestNull && !neverNull && isNull() ? null : field;
+        int between = column - locatedColumn - 1;
+        boolean padded = dialect.rules().nullPadding();
+        for (int i = 0; i < count; i++) {
+            boolean missing = padded && column >= widths[wanted[i]];
+            int start = missing ? 1 : startAfter(fieldEnds[i] + delimiterBytes, between);
+            fieldStarts[i] = start;
+            fieldEnds[i] = missing ? 0 : ends.end(start, 0);
+        }
+        locatedColumn = column;
+    }
+
+    /** As {@link #field}, by the index among the rows that were located. */
+    @Nullable
+    Field located(int index, boolean neverNull) {
+        return unlessNull(field.at(fieldStarts[index], fieldEnds[index]), neverNull);
+    }
+
+    private @Nullable Field unlessNull(Field found, boolean neverNull) {
+        return found.end - found.start <= longestNull && (found.isMissing() || (!neverNull && isNull())) ? null : found;
     }
 
     private boolean isNull() {
@@ -150,19 +214,12 @@ final class Records {
         return false;
     }
 
-    /** At least as many bytes as the field's content has. */
-    int length(int row, int column) {
-        int mark = row * (columns + 1) + column;
-        return Math.max(0, splitter.end(mark) - splitter.start(mark));
-    }
-
     long offsetOf(int row) {
-        return text.offset + splitter.start(row * (columns + 1));
+        return text.offset + starts[row];
     }
 
     BadRecord describe(int row, String column, String cause) {
-        int mark = row * (columns + 1);
-        return describe(splitter.start(mark), splitter.end(mark + columns - 1), column, cause);
+        return describe(starts[row], ends.end(starts[row], widths[row] - 1), column, cause);
     }
 
     private BadRecord describe(int from, int to, @Nullable String column, String cause) {
@@ -185,8 +242,10 @@ final class Records {
     void remove(BitSet removed) {
         int kept = 0;
         for (int row = removed.nextClearBit(0); row < rows; row = removed.nextClearBit(row + 1)) {
-            splitter.move(row * (columns + 1), kept++ * (columns + 1), columns + 1);
+            starts[kept] = starts[row];
+            widths[kept++] = widths[row];
         }
         rows = kept;
+        locatedColumn = columns;
     }
 }

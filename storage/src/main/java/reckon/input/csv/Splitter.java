@@ -5,14 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Finds where the fields of a record end, and looks into none of them. */
+/** Finds where the fields of one record end, a byte at a time. It alone says what a record is. */
 final class Splitter {
-    /** It looks at many bytes at once, so the buffer must be longer than the text by this much. */
-    static final int PADDING = Long.SIZE;
-
     static final int INCOMPLETE = -1;
 
-    private static final int MARKS_AT_ONCE = 12;
     private static final String ZERO_BYTE =
             "it has a byte that is no text. If the file is not damaged, give its encoding, as in encoding = 'utf-16'";
 
@@ -20,9 +16,8 @@ final class Splitter {
     private final byte[] delimiter;
     private final int quote;
     private final int comment;
-    private final ByteMasks masks;
-    /** For each record the offset of a delimiter that would stand before it, then the offset at which each field ends. */
-    private int[] marks = new int[1024];
+    /** The offset of a delimiter that would stand before the record, then the offset at which each field ends. */
+    private int[] marks = new int[32];
 
     private int fields;
     private @Nullable String fault;
@@ -32,22 +27,14 @@ final class Splitter {
         delimiter = syntax.delimiter().getBytes(UTF_8);
         quote = syntax.quote();
         comment = syntax.comment();
-        masks = new ByteMasks(delimiter[0], syntax);
     }
 
-    /** To be called when the text that it has seen has changed. */
-    void forgetText() {
-        masks.forget();
+    int start(int field) {
+        return marks[field] + delimiter.length;
     }
 
-    /** Where the field starts that follows a mark. */
-    int start(int mark) {
-        return marks[mark] + delimiter.length;
-    }
-
-    /** Where it ends: before its start, if the record lacks it. */
-    int end(int mark) {
-        return marks[mark + 1];
+    int end(int field) {
+        return marks[field + 1];
     }
 
     /** How many the last record has. */
@@ -61,16 +48,6 @@ final class Splitter {
         return fault;
     }
 
-    /** Marks the fields that the last record lacks. */
-    void pad(int firstMark, int columns) {
-        Arrays.fill(
-                room(firstMark + columns + 1), firstMark + fields, firstMark + columns + 1, marks[firstMark + fields]);
-    }
-
-    void move(int fromMark, int toMark, int count) {
-        System.arraycopy(marks, fromMark, marks, toMark, count);
-    }
-
     /**
      * Marks one record, and returns where the next starts. After a {@link #fault} that is the next line.
      *
@@ -78,7 +55,7 @@ final class Splitter {
      */
     int split(byte[] text, int from, int to, boolean last, int firstMark) {
         fault = null;
-        int next = record(text, from, to, firstMark);
+        int next = record(text, from, to);
         if (fault == null && (next == INCOMPLETE ? to : next) - from > syntax.maxLineBytes()) {
             fault = "a quote is never closed, or the record is longer than max_line_size, " + syntax.maxLineBytes()
                     + " bytes";
@@ -88,56 +65,36 @@ final class Splitter {
         return fault == null ? next : nextLine(text, from, to, syntax);
     }
 
-    private int record(byte[] text, int from, int to, int firstMark) {
-        int width = delimiter.length;
-        room(firstMark + 1)[firstMark] = from - width;
-        int last = firstMark;
-        int block = from;
-        while (block < to) {
-            int[] found = room(last + Long.SIZE + 2);
-            masks.cover(text, block);
-            long inText = to - block < ByteMasks.WIDTH ? (1L << (to - block)) - 1 : -1;
-            long starts = masks.delimiters(block) & inText;
-            long plain = width == 1 ? starts : 0;
-            long others = ((masks.others(block) & inText) | starts) & ~plain;
-            last = markAll(plain & (others - 1) & ~others, block, found, last);
-            if (others == 0) {
-                block += ByteMasks.WIDTH;
-                continue;
-            }
-            int at = block + Long.numberOfTrailingZeros(others);
+    private int record(byte[] text, int from, int to) {
+        marks[0] = from - delimiter.length;
+        fields = 0;
+        byte first = delimiter[0];
+        for (int at = from; at < to; ) {
             byte letter = text[at];
-            block = at + 1;
-            if (letter == delimiter[0] && isDelimiter(text, at, to)) {
-                found[++last] = at;
-                block = at + width;
+            if (letter == first && isDelimiter(text, at, to)) {
+                endField(at);
+                at += delimiter.length;
             } else if (letter == '\n' || letter == '\r' || letter == comment) {
-                found[++last] = at;
-                fields = last - firstMark;
+                endField(at);
                 return letter == '\n'
                         ? at + 1
                         : letter == '\r' ? afterReturn(text, at, to) : nextLine(text, at, to, syntax);
-            } else if (letter == quote && afterSpaces(text, found[last] + width, at) == at) {
-                block = afterQuoted(text, at + 1, to);
+            } else if (letter == quote && afterSpaces(text, start(fields), at) == at) {
+                at = afterQuoted(text, at + 1, to);
             } else if (letter == 0) {
                 return fail(ZERO_BYTE, to);
+            } else {
+                at++;
             }
         }
         return INCOMPLETE;
     }
 
-    /** Returns the last mark. It writes a few beyond, which costs less than a branch for each. */
-    private static int markAll(long mask, int block, int[] found, int last) {
-        long bits = mask;
-        int next = last + 1;
-        do {
-            for (int i = 0; i < MARKS_AT_ONCE; i++) {
-                found[next + i] = block + Long.numberOfTrailingZeros(bits);
-                bits &= bits - 1;
-            }
-            next += MARKS_AT_ONCE;
-        } while (bits != 0);
-        return last + Long.bitCount(mask);
+    private void endField(int at) {
+        if (++fields == marks.length) {
+            marks = Arrays.copyOf(marks, 2 * fields);
+        }
+        marks[fields] = at;
     }
 
     private boolean isDelimiter(byte[] text, int at, int to) {
@@ -214,12 +171,5 @@ final class Splitter {
     private int fail(String cause, int to) {
         fault = cause;
         return to;
-    }
-
-    private int[] room(int size) {
-        if (marks.length < size) {
-            marks = Arrays.copyOf(marks, size * 2);
-        }
-        return marks;
     }
 }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class TextBuffer {
     private static final int BYTES = 512 << 10;
 
+    /** Many bytes are looked at together, so the array is longer than the text by this much. */
+    private static final int PADDING = Long.SIZE;
+
     /** Windows leaves it after files that {@code copy} has joined. */
     private static final byte END_OF_FILE = 0x1a;
 
@@ -24,14 +27,14 @@ final class TextBuffer {
     TextBuffer(CsvFile.Text source, long offset, long sizeHint) {
         this.source = source;
         this.offset = offset;
-        bytes = new byte[(int) Math.min(BYTES, sizeHint + 2) + Splitter.PADDING];
+        bytes = new byte[(int) Math.min(BYTES, sizeHint + 2) + PADDING];
     }
 
     /** Only the start of a text, from a position on. A record that goes on beyond it is left out. */
     TextBuffer(CsvFile.Head head, int position) {
         source = null;
         filled = head.text().length;
-        bytes = Arrays.copyOf(head.text(), filled + 1 + Splitter.PADDING);
+        bytes = Arrays.copyOf(head.text(), filled + 1 + PADDING);
         if (head.isWhole()) {
             end();
         }
@@ -48,12 +51,12 @@ final class TextBuffer {
             return false;
         }
         int kept = filled - position;
-        byte[] target = kept > (bytes.length - Splitter.PADDING) / 2 ? new byte[bytes.length * 2] : bytes;
+        byte[] target = kept > (bytes.length - PADDING) / 2 ? new byte[bytes.length * 2] : bytes;
         System.arraycopy(bytes, position, target, 0, kept);
         bytes = target;
         offset += position;
         position = 0;
-        int capacity = bytes.length - Splitter.PADDING;
+        int capacity = bytes.length - PADDING;
         filled = source.fill(bytes, kept, capacity);
         if (filled < capacity) {
             end();

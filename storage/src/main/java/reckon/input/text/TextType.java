@@ -25,6 +25,9 @@ public final class TextType {
     private final Spelling spelling;
     private final byte point;
     private final boolean readsIso;
+    /** An exact number of so many surely fits. */
+    private final int usualDigits;
+
     private final Function<String, @Nullable Exact> reader;
 
     TextType(Type type, Spelling spelling, Strictness strictness) {
@@ -32,6 +35,13 @@ public final class TextType {
         this.spelling = spelling;
         point = (byte) spelling.point();
         readsIso = TimeText.readsIso(type, spelling);
+        usualDigits = switch (type.kind()) {
+            case BIGINT -> 18;
+            case INTEGER -> 9;
+            case SMALLINT -> 4;
+            case DECIMAL -> type.width() > 18 ? 0 : type.width();
+            default -> 0;
+        };
         reader = switch (type.kind()) {
             case TINYINT,
                     SMALLINT,
@@ -92,12 +102,10 @@ public final class TextType {
 
     /** What {@link #read} would store, many times faster, or {@link UsualValues#UNUSUAL} if that must be asked. */
     public long usual(byte[] text, int start, int end) {
+        if (usualDigits > 0) {
+            return UsualValues.exact(text, start, end, usualDigits, type.scale(), point);
+        }
         return switch (type.kind()) {
-            case BIGINT -> UsualValues.exact(text, start, end, 18, 0, point);
-            case INTEGER -> UsualValues.exact(text, start, end, 9, 0, point);
-            case SMALLINT -> UsualValues.exact(text, start, end, 4, 0, point);
-            case DECIMAL ->
-                type.width() > 18 ? UNUSUAL : UsualValues.exact(text, start, end, type.width(), type.scale(), point);
             case DOUBLE -> UsualValues.floating(text, start, end, point);
             case DATE -> readsIso ? UsualValues.date(text, start, end) : UNUSUAL;
             case TIMESTAMP -> readsIso ? UsualValues.timestamp(text, start, end) : UNUSUAL;

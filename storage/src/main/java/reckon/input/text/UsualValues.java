@@ -1,14 +1,20 @@
 package reckon.input.text;
 
-import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import reckon.columns.Memory;
 
-/** Reads numbers and times in their usual spelling. Any other spelling, right or wrong, takes the slow way. */
+/** Reads numbers and times in their usual spelling, eight bytes at a time. Any other, right or wrong, takes the slow way. */
 public final class UsualValues {
     /** Never the result for a text that is read here. As a DOUBLE it is -0.0, which takes the slow way. */
     public static final long UNUSUAL = Long.MIN_VALUE;
 
+    private static final long ONES = 0x0101010101010101L;
+    private static final long HIGH_BITS = ONES << 7;
+    /** The places of the separators in 10:00:00. */
+    private static final long SEPARATORS = 1L << 16 | 1L << 40;
+
+    private static final int DAYS_FROM_MARCH_OF_YEAR_0 = 719_468;
     private static final int MAX_DIGITS = 18;
     private static final int DATE_LENGTH = "2027-01-04".length();
     private static final int TIMESTAMP_LENGTH = "2027-01-04 10:00:00".length();
@@ -26,7 +32,9 @@ public final class UsualValues {
     static long exact(byte[] text, int start, int end, int width, int scale, byte point) {
         boolean negative = start < end && text[start] == '-';
         int first = negative ? start + 1 : start;
-        int wholeEnd = indexOf(text, first, end, point);
+        int usualEnd = scale == 0 ? end : end - scale - 1;
+        boolean isFull = scale == 0 || (usualEnd > first && text[usualEnd] == point);
+        int wholeEnd = isFull ? usualEnd : indexOf(text, first, end, point);
         int decimals = Math.max(0, end - wholeEnd - 1);
         boolean zero = first < end && text[first] == '0';
         if (wholeEnd == first || (zero ? wholeEnd > first + 1 : wholeEnd - first > width - scale) || decimals > scale) {
@@ -49,18 +57,26 @@ public final class UsualValues {
     }
 
     static long date(byte[] text, int start, int end) {
-        if (end - start != DATE_LENGTH || text[start + 4] != '-' || text[start + 7] != '-') {
+        if (end - start != DATE_LENGTH) {
             return UNUSUAL;
         }
-        int year = (int) digits(text, start, start + 4);
-        int month = (int) digits(text, start + 5, start + 7);
-        int day = (int) digits(text, start + 8, end);
-        boolean valid = year >= 1
-                && month >= 1
-                && month <= 12
-                && day >= 1
-                && day <= Month.of(month).length(Year.isLeap(year));
-        return valid ? LocalDate.of(year, month, day).toEpochDay() : UNUSUAL;
+        long century = fewDigits(text, start, 2);
+        long pairs = pairs(text, start + 2, '-');
+        int year = (int) century * 100 + (byte) pairs;
+        int month = (byte) (pairs >> 24);
+        int day = (byte) (pairs >> 48);
+        if ((century | pairs) < 0
+                || year < 1
+                || month < 1
+                || month > 12
+                || day < 1
+                || (day > 28 && day > Month.of(month).length(Year.isLeap(year)))) {
+            return UNUSUAL;
+        }
+        // Counted from March, a year has its leap day last.
+        int years = month < 3 ? year - 1 : year;
+        int days = (153 * ((month + 9) % 12) + 2) / 5 + day - 1;
+        return 365L * years + years / 4 - years / 100 + years / 400 + days - DAYS_FROM_MARCH_OF_YEAR_0;
     }
 
     static long timestamp(byte[] text, int start, int end) {
@@ -70,39 +86,60 @@ public final class UsualValues {
         }
         int time = start + DATE_LENGTH + 1;
         long day = date(text, start, time - 1);
-        long hour = digits(text, time, time + 2);
-        long minute = digits(text, time + 3, time + 5);
-        long second = digits(text, time + 6, time + 8);
+        long pairs = pairs(text, time, ':');
+        int hour = (byte) pairs;
+        int minute = (byte) (pairs >> 24);
+        int second = (byte) (pairs >> 48);
         long fraction = digits(text, time + 9, end);
-        boolean shaped =
-                (text[time - 1] == ' ' || text[time - 1] == 'T') && text[time + 2] == ':' && text[time + 5] == ':';
-        if (!shaped
-                || day == UNUSUAL
-                || (hour | minute | second | fraction) < 0
-                || hour > 23
-                || Math.max(minute, second) > 59) {
+        boolean shaped = (text[time - 1] == ' ' || text[time - 1] == 'T') && (pairs | fraction) >= 0;
+        if (!shaped || day == UNUSUAL || hour > 23 || Math.max(minute, second) > 59) {
             return UNUSUAL;
         }
         return (((day * 24 + hour) * 60 + minute) * 60 + second) * 1_000_000 + fraction * POWERS_OF_TEN[6 - decimals];
     }
 
-    private static int indexOf(byte[] text, int start, int end, byte wanted) {
-        int at = start;
-        while (at < end && text[at] != wanted) {
-            at++;
+    /** The numbers of a text such as 10:00:00, in the bytes 0, 3 and 6; or -1. */
+    private static long pairs(byte[] text, int start, char separator) {
+        long digits = Memory.getLong(text, start) ^ (ONES * '0') ^ (SEPARATORS * ('0' ^ separator));
+        return (notDigits(digits) | (digits & (SEPARATORS * 0xff))) != 0 ? -1 : digits * 10 + (digits >>> 8);
+    }
+
+    /** Where a byte first stands, or {@code end}. */
+    public static int indexOf(byte[] text, int start, int end, byte wanted) {
+        for (int at = start; at < end; at += Long.BYTES) {
+            long word = wordAt(text, at) ^ (ONES * (wanted & 0xff));
+            long zeros = (word - ONES) & ~word & HIGH_BITS;
+            if (zeros != 0) {
+                return Math.min(end, at + Long.numberOfTrailingZeros(zeros) / Byte.SIZE);
+            }
         }
-        return at;
+        return end;
     }
 
     /** Their value, or -1 if one is no digit. */
     private static long digits(byte[] text, int start, int end) {
-        long value = 0;
-        int signs = 0;
-        for (int at = start; at < end; at++) {
-            int digit = text[at] - '0';
-            signs |= digit | (9 - digit);
-            value = value * 10 + digit;
+        if (end - start <= Long.BYTES) {
+            return end <= start ? 0 : fewDigits(text, start, end - start);
         }
-        return signs < 0 ? -1 : value;
+        long high = digits(text, start, end - Long.BYTES);
+        long low = fewDigits(text, end - Long.BYTES, Long.BYTES);
+        return (high | low) < 0 ? -1 : high * 100_000_000 + low;
+    }
+
+    private static long fewDigits(byte[] text, int start, int count) {
+        long digits = (wordAt(text, start) ^ (ONES * '0')) << (-Byte.SIZE * count);
+        long twos = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+        long fours = ((twos * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
+        return notDigits(digits) != 0 ? -1 : (fours * (1 + (10_000L << 32))) >>> 32;
+    }
+
+    /** A high bit, if any byte is above 9. */
+    private static long notDigits(long digits) {
+        return (digits | (digits + ONES * (0x7f - 9))) & HIGH_BITS;
+    }
+
+    private static long wordAt(byte[] text, int at) {
+        int left = text.length - at;
+        return left >= Long.BYTES ? Memory.getLong(text, at) : Memory.getPartialLong(text, at, left);
     }
 }

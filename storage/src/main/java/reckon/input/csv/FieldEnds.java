@@ -1,0 +1,180 @@
+package reckon.input.csv;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.input.csv.ByteMasks.Range;
+
+/**
+ * A bit for each byte of a buffer at which a field ends. An ordinary line is split 64 bytes at a time, and its fields are
+ * only counted. Any other line, and so every fault, is left to the {@link Splitter}.
+ */
+final class FieldEnds {
+    private final Syntax syntax;
+    private final TextBuffer text;
+    private final Splitter splitter;
+    private final ByteMasks search = new ByteMasks();
+    /** The delimiter, the quote, control characters, and the comment if there is one. */
+    private final Range[] ranges;
+
+    private final boolean hasOrdinaryLines;
+    /** Equal to no byte if quotes are escaped in another way. */
+    private final int doubledQuote;
+
+    private long[][] masks = {};
+    /** Delimiters at first. Each line is put right as it is split. */
+    private long[] ends = {};
+
+    private long[] quotes = {};
+    /** Quotes, comments, and control characters but the delimiter. */
+    private long[] specials = {};
+
+    /** The search for a line that was not ordinary may have cleared delimiters up to here. */
+    private int slowUntil;
+
+    private int fields;
+    private @Nullable String fault;
+
+    FieldEnds(Syntax syntax, TextBuffer text) {
+        this.syntax = syntax;
+        this.text = text;
+        splitter = new Splitter(syntax);
+        doubledQuote =
+                syntax.escape() == syntax.quote() && syntax.quote() != syntax.comment() ? syntax.quote() : Syntax.NONE;
+        char delimiter = syntax.delimiter().charAt(0);
+        hasOrdinaryLines = syntax.delimiter().length() == 1 && delimiter > 0 && delimiter < 0x80;
+        ranges = Stream.of(
+                        Range.of(delimiter), Range.of(syntax.quote()), new Range(0, '\r'), Range.of(syntax.comment()))
+                .limit(syntax.comment() == Syntax.NONE ? 3 : 4)
+                .toArray(Range[]::new);
+    }
+
+    /** To be called whenever the buffer has new text. */
+    void search() {
+        // This stops a line that does not end.
+        text.bytes[text.filled] = 0;
+        slowUntil = hasOrdinaryLines ? 0 : text.filled;
+        int words = text.filled / Long.SIZE + 1;
+        if (ends.length <= words) {
+            masks = new long[ranges.length][text.bytes.length / Long.SIZE + 2];
+            ends = masks[0];
+            quotes = masks[1];
+            specials = masks[2];
+        }
+        if (hasOrdinaryLines) {
+            search.mark(text.bytes, words, ranges, masks);
+            long[] comments = masks[masks.length - 1];
+            for (int word = 0; word < words; word++) {
+                specials[word] = (specials[word] | quotes[word] | comments[word]) & ~ends[word];
+            }
+        }
+    }
+
+    /** As {@link Splitter#split}. Lines must be split in their order. */
+    int split(int from) {
+        if (from < slowUntil) {
+            return splitSlowly(from);
+        }
+        int end = firstSpecial(from);
+        end = text.bytes[end] == doubledQuote ? afterQuotes(from) : end;
+        int feed = text.bytes[end] == '\r' ? end + 1 : end;
+        if (text.bytes[feed] != '\n' || feed - from >= syntax.maxLineBytes()) {
+            slowUntil = end;
+            return splitSlowly(from);
+        }
+        ends[end >>> 6] |= 1L << end;
+        fault = null;
+        return feed + 1;
+    }
+
+    private int firstSpecial(int from) {
+        int word = from >>> 6;
+        int count = 1 - Long.bitCount(ends[word] & ~(-1L << from));
+        long stops = specials[word] & (-1L << from);
+        while (stops == 0) {
+            count += Long.bitCount(ends[word]);
+            stops = specials[++word];
+        }
+        fields = count + Long.bitCount(ends[word] & (stops - 1) & ~stops);
+        return word * Long.SIZE + Long.numberOfTrailingZeros(stops);
+    }
+
+    /** The first special outside quotes, or else a zero or a quote that is not around a whole field. */
+    private int afterQuotes(int from) {
+        fields = 1;
+        long live = -1L << from;
+        // What the word before says of a word's first byte. The last has all its bits set, or none.
+        long mayOpen = 1L << from;
+        long followsClose = 0;
+        long inQuotes = 0;
+        for (int word = from >>> 6; ; word++) {
+            long delimiters = ends[word] & live;
+            long quote = quotes[word] & live;
+            long inside = runningParity(quote) ^ inQuotes;
+            long closes = quote & ~inside;
+            long others = specials[word] & ~quote & live;
+            long stops = (others & ~inside)
+                    | (quote & inside & ~((delimiters | quote) << 1 | mayOpen))
+                    | ((closes << 1 | followsClose) & ~(delimiters | quote));
+            for (long within = others & inside; within != 0; within &= within - 1) {
+                stops |= text.bytes[word * Long.SIZE + Long.numberOfTrailingZeros(within)] == 0 ? within & -within : 0;
+            }
+            long line = (stops - 1) & ~stops;
+            ends[word] &= ~(inside & line);
+            fields += Long.bitCount(delimiters & ~inside & line);
+            if (stops != 0) {
+                return word * Long.SIZE + Long.numberOfTrailingZeros(stops);
+            }
+            mayOpen = (delimiters | quote) >>> 63;
+            followsClose = closes >>> 63;
+            inQuotes = inside >> 63;
+            live = -1;
+        }
+    }
+
+    private static long runningParity(long bits) {
+        long parity = bits;
+        for (int shift = 0; shift < 6; shift++) {
+            parity ^= parity << (1 << shift);
+        }
+        return parity;
+    }
+
+    private int splitSlowly(int from) {
+        int next = splitter.split(text.bytes, from, text.filled, text.isLast(), 0);
+        fields = splitter.fields();
+        fault = splitter.fault();
+        if (fault == null && next != Splitter.INCOMPLETE) {
+            // The next line's delimiters may share the last word.
+            long following = ends[next >>> 6] & (-1L << next);
+            ends[from >>> 6] &= ~(-1L << from);
+            Arrays.fill(ends, (from >>> 6) + 1, (next >>> 6) + 1, 0);
+            ends[next >>> 6] |= following;
+            for (int field = 0; field < fields; field++) {
+                ends[splitter.end(field) >>> 6] |= 1L << splitter.end(field);
+            }
+        }
+        return next;
+    }
+
+    int fields() {
+        return fields;
+    }
+
+    @Nullable
+    String fault() {
+        return fault;
+    }
+
+    /** Where a field ends, given the start of the one that stands so many before it in its record. */
+    int end(int start, int fieldsBefore) {
+        int left = fieldsBefore;
+        for (int at = start; ; at += Long.SIZE) {
+            long bits = ends[at >>> 6] >>> at | ends[(at >>> 6) + 1] << 1 << ~at;
+            if (left < Long.bitCount(bits)) {
+                return at + Long.numberOfTrailingZeros(left == 0 ? bits : Long.expand(1L << left, bits));
+            }
+            left -= Long.bitCount(bits);
+        }
+    }
+}
