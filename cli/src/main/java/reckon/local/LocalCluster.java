@@ -30,6 +30,7 @@ import reckon.warehouse.Warehouse;
 public final class LocalCluster {
     private static final Duration GRACE = Duration.ofSeconds(3);
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final int FEW_WORKERS = 16;
 
     private final Path folder;
 
@@ -117,7 +118,7 @@ public final class LocalCluster {
     public void startMissing(List<String> wrapper) throws IOException {
         for (NodeProcess node : nodes()) {
             if (node.process().isEmpty()) {
-                node.start(wrapper, options(node, layout()));
+                node.start(wrapper, options(node, layout()), javaOptions(node));
             }
         }
     }
@@ -186,6 +187,11 @@ public final class LocalCluster {
         return Stream.of(Stream.of("--credentials", credentials().folder().toString()), roots, own)
                 .flatMap(options -> options)
                 .toList();
+    }
+
+    /** Optimizing the code of a few workers' coordinators takes more from the shared cores than it ever saves. */
+    private String javaOptions(NodeProcess node) {
+        return node.role().equals("coordinator") && size().workers() <= FEW_WORKERS ? "-XX:TieredStopAtLevel=1" : "";
     }
 
     private static void stop(List<NodeProcess> nodes) {

@@ -42,16 +42,17 @@ public record NodeProcess(Path cluster, String id, String role) {
                 .filter(process -> process.info().commandLine().orElse("").contains(folder() + " "));
     }
 
-    void start(List<String> wrapper, List<String> options) throws IOException {
+    /** @param javaOptions come before those of the environment, which therefore win */
+    void start(List<String> wrapper, List<String> options, String javaOptions) throws IOException {
         Files.createDirectories(log().getParent());
         Files.createDirectories(pidFile().getParent());
         List<String> detached = new ArrayList<>(List.of("bash", "-c", DETACH, log().toString()));
         detached.addAll(wrapper);
         List<String> arguments = new ArrayList<>(List.of(role, "--dir", folder().toString(), "--id", id));
         arguments.addAll(options);
-        Process starter = Installation.reckon(detached, arguments)
-                .directory(cluster.toFile())
-                .start();
+        ProcessBuilder builder = Installation.reckon(detached, arguments).directory(cluster.toFile());
+        builder.environment().merge("RECKON_JAVA_OPTIONS", javaOptions, (users, ours) -> ours + " " + users);
+        Process starter = builder.start();
         Files.writeString(pidFile(), new String(starter.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     }
 
