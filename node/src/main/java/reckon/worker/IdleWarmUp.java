@@ -25,7 +25,7 @@ import reckon.s3.S3Store;
 import reckon.task.Kernel;
 
 /**
- * Has the JVM load and compile what runs use, while a new worker waits for its first. Every step but the first waits
+ * Has the JVM load and compile what runs use, while a new worker waits for its first. All but a few short steps wait
  * until the machine is quiet. A low priority would not do: the compiler's threads do half of the work, and a process may
  * not raise theirs again.
  */
@@ -87,11 +87,12 @@ final class IdleWarmUp {
         IdleWarmUp warmUp = new IdleWarmUp(IdleWarmUp::isQuiet, FIRST_PAUSE);
 
         List<Step> steps = new ArrayList<>();
-        steps.add(Step.round(_ -> kernel.warmUp(0)));
-        steps.add(Step.round(_ -> warmStore()));
         if (Runtime.getRuntime().maxMemory() >= LEAST_HEAP_FOR_TRIALS) {
             steps.addAll(TRIALS);
         }
+        steps.add(Step.round(_ -> kernel.warmUp(0)));
+        int atOnce = steps.size();
+        steps.add(Step.round(_ -> warmStore()));
         if (runs.fits()) {
             IntStream.range(0, PLAYED_ROUNDS).forEach(round -> steps.add(Step.round(stop -> runs.play(round, stop))));
             steps.addAll(Collections.nCopies(TRAFFIC_ROUNDS, Step.round(traffic)));
@@ -107,7 +108,7 @@ final class IdleWarmUp {
                 .uncaughtExceptionHandler((_, failure) -> LOG.warn("The warm-up failed", failure))
                 .start(() -> {
                     try (runs) {
-                        warmUp.run(steps);
+                        warmUp.run(steps, atOnce);
                     }
                 });
         return warmUp;
@@ -148,10 +149,18 @@ final class IdleWarmUp {
         onWork();
     }
 
-    void run(List<Step> steps) {
+    /** @param atOnce so many steps wait for no lull, unless work comes first */
+    void run(List<Step> steps, int atOnce) {
         long startNanos = System.nanoTime();
-        var _ = steps.getFirst().action().test(() -> workBegun.get() != 0);
-        Deque<Step> left = new ArrayDeque<>(steps.subList(1, steps.size()));
+        Deque<Step> left = new ArrayDeque<>(steps);
+        BooleanSupplier hasWorked = () -> workBegun.get() != 0;
+        for (int i = 0;
+                i < atOnce
+                        && !hasWorked.getAsBoolean()
+                        && left.getFirst().action().test(hasWorked);
+                i++) {
+            left.removeFirst();
+        }
         long settled = -1;
         while (!left.isEmpty() && !closed) {
             long begun = workBegun.get();
@@ -164,7 +173,7 @@ final class IdleWarmUp {
                 left.removeFirst();
             }
         }
-        if (workBegun.get() == 0) {
+        if (!hasWorked.getAsBoolean()) {
             LOG.info("Warmed up after {} s", TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
         }
     }

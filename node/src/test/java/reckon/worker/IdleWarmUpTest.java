@@ -17,7 +17,7 @@ class IdleWarmUpTest {
     void onlyTheFirstStepRunsOnABusyMachine() {
         Queue<Boolean> quiet = new ArrayDeque<>(List.of(false, false, true));
         Step step = Step.round(_ -> done.add(quiet.size() + " looks left"));
-        new IdleWarmUp(quiet::remove, Duration.ZERO).run(List.of(step, step));
+        new IdleWarmUp(quiet::remove, Duration.ZERO).run(List.of(step, step), 1);
         assertThat(done).containsExactly("3 looks left", "0 looks left");
     }
 
@@ -26,13 +26,15 @@ class IdleWarmUpTest {
         Queue<Boolean> quiet = new ArrayDeque<>(List.of(true, false, true));
         var warmUp = new IdleWarmUp(quiet::remove, Duration.ZERO);
         warmUp.onWork();
-        warmUp.run(List.of(Step.round(_ -> {}), Step.trial(stopped -> {
-            if (done.isEmpty()) {
-                warmUp.onWork();
-            }
-            done.add(stopped.getAsBoolean() ? "gave way" : "over");
-            return !stopped.getAsBoolean();
-        })));
+        warmUp.run(
+                List.of(Step.trial(stopped -> {
+                    if (done.isEmpty()) {
+                        warmUp.onWork();
+                    }
+                    done.add(stopped.getAsBoolean() ? "gave way" : "over");
+                    return !stopped.getAsBoolean();
+                })),
+                1);
         assertThat(done).containsExactly("gave way", "over");
         assertThat(quiet).isEmpty();
     }
@@ -40,11 +42,13 @@ class IdleWarmUpTest {
     @Test
     void noStepStartsAfterTheStop() {
         var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
-        warmUp.run(List.of(
-                Step.round(_ -> done.add("first")),
-                Step.round(_ -> done.add("second")),
-                Step.round(_ -> warmUp.onWork()),
-                Step.round(_ -> done.add("late"))));
+        warmUp.run(
+                List.of(
+                        Step.round(_ -> done.add("first")),
+                        Step.round(_ -> done.add("second")),
+                        Step.round(_ -> warmUp.onWork()),
+                        Step.round(_ -> done.add("late"))),
+                1);
         assertThat(done).containsExactly("first", "second");
     }
 }
