@@ -11,6 +11,7 @@ import reckon.plan.Expr;
 import reckon.plan.Expr.Comparison;
 import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads DuckDB's bound expressions.
@@ -27,11 +28,6 @@ record ExprReader(
     /** A macro leaves no trace of its name, so this one expands to a call that nobody would write. */
     static final String NEXT_NUMBER = "CREATE TEMP MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
             + "', CAST(series AS VARCHAR), CAST(n AS BIGINT)) AS BIGINT)";
-
-    /** A date, time or interval in the structure that {@code from_json} is given, and what makes it a text. */
-    static final String TIME_IN_STRUCTURE = "(?i)\"(DATE|TIME|INTERVAL)[^\"]*\"(\\s*([,}\\]]|$))";
-
-    static final String TEXT_IN_STRUCTURE = "\"VARCHAR\"\\2";
 
     static final Set<String> JSON_READERS =
             Set.of("json_transform", "json_transform_strict", "from_json", "from_json_strict");
@@ -157,14 +153,9 @@ record ExprReader(
 
     /** Dates and times are taken out as text, so that a cast of ours reads them. */
     private static Expr fromJson(String function, List<Expr> operands, Type result) {
-        Expr structure = Expr.call(
-                "regexp_replace",
-                Type.VARCHAR,
-                operands.getLast(),
-                text(TIME_IN_STRUCTURE),
-                text(TEXT_IN_STRUCTURE),
-                text("g"));
-        Expr texts = Expr.call(function, CastWriter.withTimesAsText(result), operands.getFirst(), structure);
+        Type withTexts = CastWriter.withTimesAsText(result);
+        Expr structure = text(JsonMapper.shared().writeValueAsString(withTexts.sql()));
+        Expr texts = Expr.call(function, withTexts, operands.getFirst(), structure);
         return new Expr.Cast(texts, result, !function.endsWith("_strict"));
     }
 

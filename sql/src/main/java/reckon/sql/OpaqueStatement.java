@@ -151,7 +151,7 @@ record OpaqueStatement(
         if (Nodes.all(plan).stream().anyMatch(Clock::isRead)) {
             throw cannotShare(construct, "age() of one argument");
         }
-        StrictCasts.requireNoPartialConstant(strict, Rebinding.sql(opaque));
+        StrictCasts.requireNoPartialConstant(strict, Rebinding.sql(opaque), false);
         if (!WrittenCasts.check(plan, context, plain)) {
             throw cannotShare(
                     construct,

@@ -101,7 +101,7 @@ public record ReferenceRun(
             ReferenceStatements statements = new ReferenceStatements(
                     session,
                     empty,
-                    new JsonCasts(empty),
+                    new HiddenCasts(empty),
                     spec -> read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
             for (Definition definition : definitions) {
                 line = definition.line();

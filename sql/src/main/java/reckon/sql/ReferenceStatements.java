@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  * @param casts of that session
  * @param reads gives the SQL that reads a source
  */
-record ReferenceStatements(Session session, Session empty, JsonCasts casts, Function<SourceSpec, String> reads) {
+record ReferenceStatements(Session session, Session empty, HiddenCasts casts, Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
         List<FileReads.FileRead> files = new FileReads(session).in(definition);
@@ -68,7 +68,7 @@ record ReferenceStatements(Session session, Session empty, JsonCasts casts, Func
                     + " for the reference run, cast the array to a list in an earlier statement");
         }
         String guarded = WrittenCasts.guarded(empty, query, 0);
-        StrictCasts.requireNoPartialConstant(empty, guarded);
+        StrictCasts.requireNoPartialConstant(empty, guarded, false);
         casts.check(guarded);
         ColumnFactory columns = new ColumnFactory(0);
         WrittenCasts.check(

@@ -31,7 +31,7 @@ final class StatementBinder {
     private final Steps steps;
     private final Tables tables;
     private final Names names;
-    private final JsonCasts casts;
+    private final HiddenCasts casts;
 
     StatementBinder(
             Session session,
@@ -47,7 +47,7 @@ final class StatementBinder {
         this.context = new Context(columns, new Constants(plain), new Clock(settings.admitted()), steps);
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
-        this.casts = new JsonCasts(session);
+        this.casts = new HiddenCasts(session);
         session.setVariables(settings.variables());
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 
 /**
  * Replaces the casts of text to dates, times and intervals in a database that binds. DuckDB computes constant arguments
@@ -28,21 +29,15 @@ import org.jspecify.annotations.Nullable;
  * @param known by the SQL of the cast; DuckDB computes a constant again for each call around it
  * @param partial if not null, gets a complaint for each text that DuckDB would read in part, and a cast gives NULL
  *     instead of failing
+ * @param zoned whether TIME and TIMESTAMP stand for the types with a zone
  */
 record StrictCasts(
-        long ordinary, Map<String, Outcome> known, @Nullable List<String> partial) {
-    static final List<String> TARGETS = List.of(
-            "DATE",
-            "TIME",
-            "TIME_NS",
-            "TIMETZ",
-            "TIMESTAMP",
-            "TIMESTAMP_S",
-            "TIMESTAMP_MS",
-            "TIMESTAMP_NS",
-            "TIMESTAMPTZ",
-            "TIMESTAMPTZ_NS",
-            "INTERVAL");
+        long ordinary, Map<String, Outcome> known, @Nullable List<String> partial, boolean zoned) {
+    private static final List<String> TARGETS =
+            List.of("DATE", "TIME", "TIME_NS", "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS", "INTERVAL");
+
+    /** The ICU extension has registered casts to the last three when a database starts, and the first one stays. */
+    static final List<String> TYPES = Lists.join(TARGETS, List.of("TIMETZ", "TIMESTAMPTZ", "TIMESTAMPTZ_NS"));
 
     /** A {@code duckdb_string_t}, which starts with its length. */
     private static final long STRING_BYTES = 16;
@@ -95,15 +90,15 @@ record StrictCasts(
     /** @param ordinary on a database without these casts, in the same time zone, and used only by this thread */
     static <T> T during(Session ordinary, Supplier<T> work) {
         return ScopedValue.where(
-                        CURRENT, new StrictCasts(CastApi.handleOf(ordinary.connection()), new HashMap<>(), null))
+                        CURRENT, new StrictCasts(CastApi.handleOf(ordinary.connection()), new HashMap<>(), null, false))
                 .call(work::get);
     }
 
     /** Refuses a query in which an ordinary database would read a part of some text as it binds. */
-    static void requireNoPartialConstant(Session strict, String query) {
+    static void requireNoPartialConstant(Session strict, String query, boolean zoned) {
         List<String> partial = new ArrayList<>();
         try {
-            ScopedValue.where(CURRENT, new StrictCasts(CURRENT.get().ordinary, CURRENT.get().known, partial))
+            ScopedValue.where(CURRENT, new StrictCasts(CURRENT.get().ordinary, CURRENT.get().known, partial, zoned))
                     .run(() -> strict.plan(query, 0));
         } catch (Refusal _) {
             // A cast that gave NULL instead of failing can cause this. The statement's own plan tells of real faults.
@@ -169,13 +164,15 @@ record StrictCasts(
         return new String(bytes.toArray(JAVA_BYTE), UTF_8);
     }
 
-    private Outcome cast(String text, String type) {
+    private Outcome cast(String text, String target) {
+        String type = zoned && target.matches("TIME|TIMESTAMP") ? target + "TZ" : target;
         WholeText form = WholeText.of(type).orElseThrow();
         int bytes = form == WholeText.DATE ? Integer.BYTES : form == WholeText.INTERVAL ? 2 * Long.BYTES : Long.BYTES;
         Outcome outcome =
                 known.computeIfAbsent("SELECT CAST(" + Sql.literal(text) + " AS " + type + ")", sql -> ask(sql, bytes));
         if (outcome instanceof Outcome.Failure || form.matches(text)) {
-            return outcome;
+            // The bits of a TIMETZ are no TIME.
+            return form == WholeText.TIMETZ ? new Outcome.Value(MemorySegment.ofArray(new byte[bytes])) : outcome;
         }
         if (partial != null) {
             partial.add(form.complaint() + text);

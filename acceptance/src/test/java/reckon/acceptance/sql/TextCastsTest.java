@@ -141,6 +141,7 @@ class TextCastsTest {
                 "(s, [s])::STRUCT(a VARCHAR, b TIME[])",
                 "MAP {s: s}::MAP(VARCHAR, TIMESTAMP)",
                 "to_json({'at': s, 'n': 1})::STRUCT(\"at\" TIMESTAMP, n INTEGER)",
+                "from_json_strict(to_json({'a': s}), '\"STRUCT(a TIMESTAMP)\"')",
                 "json_transform_strict(to_json({'date': [s]}), '{\"date\": [\"TIMESTAMP\"]}')"
             })
     void implicitAndNestedCastsFail(String value) {
@@ -183,6 +184,7 @@ class TextCastsTest {
                 "SELECT hour((('{\"a\": [\"' || # || '\"]}' -> 'a')::TIMESTAMP(3)[])[1])",
                 "SELECT hour(TRY_CAST(to_json({'n': 'x', 'date': #}) AS STRUCT(n INT, date TIME WITHOUT TIME ZONE)).date)",
                 "SELECT hour(cast_to_type(to_json([#]), NULL::TIMESTAMP[])[1])",
+                "SELECT hour(system.main.from_json(to_json({'a': #}), '\"STRUCT(a TIMESTAMP)\"').a)",
                 "FROM unnest(from_json(to_json(['x', #]), '[\"TIMESTAMP\"]'))",
                 "SELECT (TIMESTAMP '2027-01-04 03:15' = #)::INT + 1 FROM t LIMIT 100 PERCENT",
                 "FROM t WHERE moment = # LIMIT 100 PERCENT"
@@ -191,6 +193,23 @@ class TextCastsTest {
         String sql = pipeline(query.replace("#", "strftime(TIMESTAMP @, '%Y-%m-%d %I:%M:%S %p')"), CLEAN);
         engine.check(sql.replace("%I:%M:%S %p", "%H:%M:%S"), InProcess.OPTIONS);
         assertBothFail(sql, out);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "year(TIMESTAMP WITH TIME ZONE @)",
+                "year(([trim(@)]::TIMESTAMPTZ[])[1])",
+                "(to_timestamp(0) = trim(@))::INT + 1",
+                "abs(date_diff('day', TIMESTAMP '2027-01-04' AT TIME ZONE 'Asia/Tokyo', @))",
+                "sign(date_diff('day', now() + INTERVAL 999 YEAR, @))",
+                "year(from_json(to_json([@]), '[\"TIMESTAMPTZ\"]')[1])"
+            })
+    void aConstantInstantKeepsItsCentury(String value) {
+        String query = "SELECT " + value + " AS v";
+        engine.check(pipeline(query, "2027-01-04 10:00:00+02"), InProcess.OPTIONS);
+        assertThatThrownBy(() -> engine.run(pipeline(query, "04/01/27 10:00:00+02"), InProcess.OPTIONS))
+                .hasMessageContainingAll("not wholly", "04/01/27");
     }
 
     @Test
