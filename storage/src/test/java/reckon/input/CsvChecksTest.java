@@ -20,6 +20,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
 import reckon.columns.RowFilter;
@@ -137,6 +138,21 @@ class CsvChecksTest extends InputFixture {
 
             assertFails(DATA, () -> input.scan(input.pin("a.csv.*")), "a.csv." + format, "damaged");
         }
+    }
+
+    /** The fields are as Spark 4.1 wrote them. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {"\"c:\\\\dir, x\"~c:\\dir, x", "\"5\\\"\"~5\"", "\"a\\\",b\"~a\",b"})
+    void sparksEscapesAreReadOrRefused(String field, String value) throws Exception {
+        String path = "part-00000-98c45029-590c-4aad-ab46-26b187bbbee1-c000.csv";
+        String plain = "id,note\n" + "1,c:\\dir\n".repeat(100_000);
+        input.write(path, plain);
+        assertThat(input.scan(input.pin(path))).hasSize(100_000);
+        input.write(path, plain + "2," + field + "\n");
+        assertFails(DATA, () -> input.scan(input.pin(path)), path, "escape = '\\'");
+        assertThat(input.scan(input.pin(path, "escape", "'\\'")).getLast()).isEqualTo("2, " + value);
     }
 
     @Test

@@ -35,19 +35,17 @@ public final class ColumnTypes {
     private final CsvOptions options;
     private final CsvDialect dialect;
     private final HeadRecords records;
-    private final FirstLines lines;
 
     private ColumnTypes(String path, CsvFile.Head head, CsvDialect dialect, CsvOptions options) {
         this.path = path;
         this.options = options;
         this.dialect = dialect;
         records = new HeadRecords(head, dialect, dialect.firstRecord());
-        lines = new FirstLines(head, options);
     }
 
     /** The layout of one file. A column without a value has no vote. */
     public static Layout detect(String path, OpenFile file, CsvDialect dialect, CsvOptions options, int bytes) {
-        CsvFile.Head head = new CsvFile(file, options.rules().encoding()).head(0, bytes);
+        CsvFile.Head head = new CsvFile(file, options.rules().encoding(), false).head(0, bytes);
         return new ColumnTypes(path, head, dialect, options).layout();
     }
 
@@ -132,6 +130,6 @@ public final class ColumnTypes {
                 .filter(each -> text.equals(records.text(each, position)))
                 .findFirst()
                 .orElseThrow();
-        return path + ": line " + lines.numberOf(records.offsetOf(row)) + " has " + BadRecord.shown(text);
+        return path + ": line " + records.lineOf(row) + " has " + BadRecord.shown(text);
     }
 }

@@ -1,6 +1,7 @@
 package reckon.input.csv;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a scan must know of some CSV files.
@@ -11,9 +12,18 @@ import java.util.List;
  */
 public record CsvDialect(
         Syntax syntax, String header, boolean startsWithWords, int firstRecord, List<CsvColumn> columns, Rules rules) {
-    /** What the pipeline says, and so is the same for all files. */
+    /**
+     * What the pipeline says, and so is the same for all files.
+     *
+     * @param escape as it is given, if it is
+     */
     public record Rules(
-            String encoding, List<String> nulls, boolean quotedNulls, boolean nullPadding, Rejects rejects) {}
+            String encoding,
+            List<String> nulls,
+            boolean quotedNulls,
+            boolean nullPadding,
+            Rejects rejects,
+            @Nullable String escape) {}
 
     /** What a scan does with a bad record. */
     public enum Rejects {
@@ -33,7 +43,8 @@ public record CsvDialect(
     }
 
     CsvDialect listingRejects() {
-        Rules listing = new Rules(rules.encoding, rules.nulls, rules.quotedNulls, rules.nullPadding, Rejects.LIST);
+        Rules listing = new Rules(
+                rules.encoding, rules.nulls, rules.quotedNulls, rules.nullPadding, Rejects.LIST, rules.escape);
         return new CsvDialect(syntax, header, startsWithWords, firstRecord, columns, listing);
     }
 }

@@ -21,7 +21,9 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ObservableInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.OpenFile;
@@ -38,6 +40,7 @@ final class CsvFile {
     private final OpenFile file;
     private final String compression;
     private final Charset charset;
+    private final boolean fromSpark;
 
     /**
      * The start of some text.
@@ -48,15 +51,23 @@ final class CsvFile {
         boolean isWhole() {
             return share == 1;
         }
+
+        long lineAt(long offset, Syntax syntax) {
+            return 1 + lineEnds(text, (int) offset, syntax.lineEnd());
+        }
     }
 
-    /** @param encoding holds unless the file has a byte-order mark */
-    CsvFile(OpenFile file, String encoding) {
+    /**
+     * @param encoding holds unless the file has a byte-order mark
+     * @param fromSpark whether to refuse {@link SparkEscapes}
+     */
+    CsvFile(OpenFile file, String encoding, boolean fromSpark) {
         this.file = file;
+        this.fromSpark = fromSpark;
         String start = HexFormat.of().formatHex(file.read(0, (int) Math.min(4, file.size())));
         compression = start.startsWith("1f8b") ? "gzip" : start.equals("28b52ffd") ? "zstd" : "";
         if (!compression.isEmpty()) {
-            try (Text text = new Text(new StoredBytes(file, new ByteRange(0, file.size()), false), UTF_8)) {
+            try (Text text = new Text(storedFrom(0), UTF_8, false)) {
                 byte[] bytes = new byte[MARK_BYTES];
                 start = HexFormat.of().formatHex(bytes, 0, text.fill(bytes, 0, MARK_BYTES));
             }
@@ -91,8 +102,8 @@ final class CsvFile {
     }
 
     Head head(long start, int maxBytes) {
-        StoredBytes stored = new StoredBytes(file, new ByteRange(start, file.size()), false);
-        try (Text text = new Text(stored, charset)) {
+        StoredBytes stored = storedFrom(start);
+        try (Text text = new Text(stored, charset, false)) {
             byte[] bytes = new byte[isPlain() ? (int) Math.min(maxBytes, file.size() - start + 1) : maxBytes];
             int length = text.fill(bytes, 0, bytes.length);
             double share = Math.min(0.999, (stored.position() - start) / (double) Math.max(1, file.size() - start));
@@ -101,7 +112,15 @@ final class CsvFile {
     }
 
     Text text(ByteRange range) {
-        return new Text(new StoredBytes(file, range, true), charset);
+        return new Text(new StoredBytes(file, range, true), charset, fromSpark);
+    }
+
+    private StoredBytes storedFrom(long start) {
+        return new StoredBytes(file, new ByteRange(start, file.size()), false);
+    }
+
+    private static long lineEnds(byte[] text, int length, byte lineEnd) {
+        return IntStream.range(0, length).filter(at -> text[at] == lineEnd).count();
     }
 
     Lines lines(Syntax syntax) {
@@ -122,14 +141,12 @@ final class CsvFile {
         /** The line, from 1, in which a byte of the text lies. Offsets must ascend. */
         long at(long offset) {
             if (text == null) {
-                text = new Text(new StoredBytes(file, new ByteRange(0, file.size()), false), charset);
+                text = new Text(storedFrom(0), charset, false);
             }
             byte[] buffer = new byte[(int) Math.min(1 << 20, offset - position)];
             while (position < offset) {
                 int length = (int) Math.min(buffer.length, offset - position);
-                for (int i = text.fill(buffer, 0, length) - 1; i >= 0; i--) {
-                    line += buffer[i] == lineEnd ? 1 : 0;
-                }
+                line += lineEnds(buffer, text.fill(buffer, 0, length), lineEnd);
                 position += length;
             }
             return line;
@@ -147,7 +164,7 @@ final class CsvFile {
     final class Text implements AutoCloseable {
         private final InputStream stream;
 
-        private Text(InputStream stored, Charset encoding) {
+        private Text(InputStream stored, Charset encoding, boolean watched) {
             try {
                 InputStream bytes = switch (compression) {
                     // The JDK's reader ends without a word at anything that is not another member.
@@ -162,7 +179,8 @@ final class CsvFile {
                         new ZstdInputStream(new SequenceInputStream(stored, new ByteArrayInputStream(new byte[3])));
                     default -> stored;
                 };
-                stream = encoding.equals(UTF_8) ? bytes : transcoded(bytes, encoding);
+                InputStream text = encoding.equals(UTF_8) ? bytes : transcoded(bytes, encoding);
+                stream = watched ? new ObservableInputStream(text, new SparkEscapes()) : text;
             } catch (IOException e) {
                 throw damaged(e);
             }

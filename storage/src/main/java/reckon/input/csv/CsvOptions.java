@@ -59,7 +59,8 @@ public record CsvOptions(
                 given.has("nullstr") ? given.texts("nullstr") : List.of(""),
                 given.flag("allow_quoted_nulls", true),
                 given.flag("null_padding", false),
-                given.flag("store_rejects", false) ? CsvDialect.Rejects.SKIP : CsvDialect.Rejects.FAIL);
+                given.flag("store_rejects", false) ? CsvDialect.Rejects.SKIP : CsvDialect.Rejects.FAIL,
+                given.has("escape") ? given.text("escape", "") : null);
         return new CsvOptions(
                 syntax,
                 delimiters(given),

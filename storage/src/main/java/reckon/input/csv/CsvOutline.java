@@ -21,7 +21,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
     private static final long PIECE_BYTES = 32 << 20;
 
     public static CsvOutline of(OpenFile stored, CsvOptions options) {
-        CsvFile file = new CsvFile(stored, options.rules().encoding());
+        CsvFile file = new CsvFile(stored, options.rules().encoding(), false);
         for (int bytes = HEAD_BYTES; ; bytes *= 16) {
             CsvFile.Head head = file.head(0, bytes);
             Optional<CsvDialect> found = TableStart.find(head, options);

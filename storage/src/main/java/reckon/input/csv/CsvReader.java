@@ -28,7 +28,10 @@ public final class CsvReader {
     public CsvReader(PinnedFile pinned, OpenFile stored, CsvDialect dialect) {
         this.pinned = pinned;
         this.dialect = dialect;
-        file = new CsvFile(stored, dialect.rules().encoding());
+        file = new CsvFile(
+                stored,
+                dialect.rules().encoding(),
+                dialect.rules().escape() == null && SparkEscapes.mayBeIn(pinned.path()));
         boundaries = new Boundaries(stored, dialect);
     }
 

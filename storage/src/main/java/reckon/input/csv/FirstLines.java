@@ -29,11 +29,13 @@ final class FirstLines {
 
     private final CsvOptions options;
     private final TextBuffer text;
+    private final CsvFile.Head head;
     private final int length;
     private final Syntax plain;
 
     FirstLines(CsvFile.Head head, CsvOptions options) {
         this.options = options;
+        this.head = head;
         text = new TextBuffer(head, 0);
         length = head.text().length;
         // Quoted line feeds may stand in a file whose lines end in carriage returns.
@@ -152,18 +154,11 @@ final class FirstLines {
         return new String(text.bytes, from, Math.max(0, Math.min(to, length) - from), UTF_8);
     }
 
-    long numberOf(long offset) {
-        return 1
-                + IntStream.range(0, (int) offset)
-                        .filter(at -> text.bytes[at] == plain.lineEnd())
-                        .count();
-    }
-
     /** @param what is wrong with the line, which the message shows before it */
     ReckonException failure(Line line, String what) {
         return new ReckonException(
                 DATA,
-                "line " + numberOf(line.start) + ": "
+                "line " + head.lineAt(line.start, plain) + ": "
                         + BadRecord.shown(textOf(line).strip()) + " " + what + ".");
     }
 }

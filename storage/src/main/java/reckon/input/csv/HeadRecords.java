@@ -11,10 +11,12 @@ import reckon.input.text.UsualValues;
 final class HeadRecords {
     private final Records records;
     private final CsvDialect dialect;
+    private final CsvFile.Head head;
     private int badLines;
 
     HeadRecords(CsvFile.Head head, CsvDialect dialect, int firstRecord) {
         this.dialect = dialect;
+        this.head = head;
         records = new Records(dialect, new TextBuffer(head, firstRecord), _ -> badLines++);
         records.advance(Records.MAX_HEAD_FIELDS);
     }
@@ -28,8 +30,8 @@ final class HeadRecords {
         return rows() + badLines;
     }
 
-    long offsetOf(int row) {
-        return records.offsetOf(row);
+    long lineOf(int row) {
+        return head.lineAt(records.offsetOf(row), dialect.syntax());
     }
 
     @Nullable

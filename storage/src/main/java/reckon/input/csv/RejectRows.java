@@ -6,12 +6,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.input.FileRows;
 import reckon.input.StoredColumn;
 import reckon.parquet.ByteRange;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Type;
 
@@ -66,20 +68,18 @@ final class RejectRows implements FileRows {
                                 .mapToLong(record -> lines.at(record.offset()))
                                 .toArray(),
                         null);
-            case "column" -> {
-                Vector.Bytes names = texts(records, record -> Objects.requireNonNullElse(record.column(), ""));
-                yield new Vector.Bytes(
-                        names.data(),
-                        names.offsets(),
-                        Vectors.nullsWhere(count, row -> records.get(row).column() == null));
-            }
+            case "column" -> texts(records, BadRecord::column);
             case "text" -> texts(records, BadRecord::text);
             default -> texts(records, BadRecord::cause);
         };
     }
 
-    private static Vector.Bytes texts(List<BadRecord> records, Function<BadRecord, String> part) {
-        return Vectors.strings(records.stream().map(part).toList());
+    private static Vector texts(List<BadRecord> records, Function<BadRecord, @Nullable String> part) {
+        Vector.Bytes texts = Vectors.strings(Lists.map(records, record -> Objects.toString(part.apply(record), "")));
+        return new Vector.Bytes(
+                texts.data(),
+                texts.offsets(),
+                Vectors.nullsWhere(records.size(), row -> part.apply(records.get(row)) == null));
     }
 
     @Override

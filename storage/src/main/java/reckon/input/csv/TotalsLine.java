@@ -68,7 +68,10 @@ final class TotalsLine {
      * @param outermost whether no full record stands on its other side
      */
     boolean isSumOf(ByteRange stretch, boolean outermost, CsvFile file, CsvDialect dialect) {
-        boolean mayBeSubtotal = label == 0 || (label > 0 && fields.getFirst().isEmpty());
+        boolean mayBeSubtotal = stretch.start() == 0
+                && (label == 0
+                        ? fields.contains("") || isBare()
+                        : label > 0 && fields.getFirst().isEmpty());
         int[] amounts = amounts();
         Sums all = new Sums();
         Sums part = new Sums();
@@ -140,9 +143,7 @@ final class TotalsLine {
                 int spared = fields.getFirst().isEmpty() ? Math.min(2, fields.size() - 2) : 0;
                 return gap && Arrays.stream(own).allMatch(at -> at == 0) && count >= SURE_ADDENDS - spared;
             }
-            boolean plain = ofWholeTable
-                    && own.length == 0
-                    && BARE_LABEL.matcher(fields.get(label)).matches();
+            boolean plain = ofWholeTable && own.length == 0 && isBare();
             return count >= (plain ? 1 : gap ? 2 : SURE_ADDENDS);
         }
     }
@@ -151,6 +152,10 @@ final class TotalsLine {
     private int[] amounts() {
         int[] later = positions().skip(1).filter(this::isNumber).toArray();
         return later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
+    }
+
+    private boolean isBare() {
+        return BARE_LABEL.matcher(fields.get(label)).matches();
     }
 
     private IntStream positions() {
