@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.input.csv.ByteMasks;
 import reckon.parquet.SnappyTrial;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
@@ -40,7 +41,7 @@ final class IdleWarmUp {
      * Each gets some vector code compiled, and has the process change over to it if it proves faster. No run does
      * this work, so they are not given up when one comes.
      */
-    private static final List<Step> TRIALS = List.of(Step.trial(SnappyTrial::run));
+    private static final List<Step> TRIALS = List.of(Step.trial(SnappyTrial::run), Step.trial(ByteMasks.TRIAL::run));
 
     /** A smaller worker scans too little to repay them. */
     private static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;

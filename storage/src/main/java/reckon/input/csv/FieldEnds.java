@@ -62,7 +62,7 @@ final class FieldEnds {
             specials = masks[2];
         }
         if (hasOrdinaryLines) {
-            search.mark(text.bytes, words, ranges, masks);
+            search.mark(text.bytes, words, ranges, masks, ByteMasks.TRIAL.isWon());
             long[] comments = masks[masks.length - 1];
             for (int word = 0; word < words; word++) {
                 specials[word] = (specials[word] | quotes[word] | comments[word]) & ~ends[word];
