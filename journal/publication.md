@@ -22,6 +22,10 @@ The first two were rejected by reasoning, and not built. On ext4 on a busy machi
 Staging syncs the file and three folders, about 1.1 ms a file, but on the workers and in parallel. The tests fail each step
 in turn, once and for good, and let a second leader publish and collect while the first is paused at each step.
 
+The draft lies in staging, so whoever empties that folder can take a file from it just before the rename, and a run was once published
+without one. The publisher now lists the draft before the rename and the run after it, once for each table, and takes back a run that is not whole.
+A draft inside the warehouse would be out of reach, but a reader's `**` would find it.
+
 The receipt is a file inside the run's folder, so the same rename makes both visible. We first meant to detect a ledger
 that is behind its warehouse by comparing log indexes. A ledger that was rolled back soon passes the lost index again, so
 the check is that it knows every receipt's run id. Each receipt has the ends of all series, so that removing old runs forgets

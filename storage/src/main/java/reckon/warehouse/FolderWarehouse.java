@@ -7,13 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
@@ -86,12 +89,40 @@ final class FolderWarehouse implements Warehouse {
             disk.createFolders(layout.warehouse());
             disk.createFolders(draft);
             fill(draft, staged, publication);
+            requireWhole(draft, publication);
             disk.rename(draft, target);
         } catch (IOException e) {
             boolean overtaken = read(target, false).isPresent();
             disk.deleteTree(draft);
             if (!overtaken) {
                 throw e;
+            }
+            return;
+        }
+        try {
+            requireWhole(target, publication);
+        } catch (NoSuchFileException e) {
+            // Whoever is emptying staging had reached the draft. The run stays committed, and is linked or made again.
+            if (Files.exists(target)) {
+                disk.createFolders(staged);
+                disk.rename(target, draft);
+                throw e;
+            }
+        }
+    }
+
+    /** By one listing for each table. */
+    private void requireWhole(Path run, Publication publication) throws IOException {
+        Set<Path> found = new HashSet<>();
+        for (Path child : disk.list(run)) {
+            found.add(child);
+            if (Files.isDirectory(child)) {
+                found.addAll(disk.list(child));
+            }
+        }
+        for (String name : Lists.join(Names.ofParts(publication.files()), List.of(Manifest.FILE_NAME))) {
+            if (!found.contains(run.resolve(name))) {
+                throw new NoSuchFileException(run.resolve(name).toString());
             }
         }
     }

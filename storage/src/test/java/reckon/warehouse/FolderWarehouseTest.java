@@ -110,6 +110,33 @@ class FolderWarehouseTest extends WarehouseContract {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {".parquet", "_run.json"})
+    void aFileThatIsDeletedFromTheDraftAtAnyStepLeavesNoPartOfARun(String ending) throws IOException {
+        int steps = stepsOfPublishing().size();
+        for (int struck = 0; struck < steps; struck++) {
+            FileUtils.cleanDirectory(root.toFile());
+            Publication run = stageRun("run-1", "night");
+            AtomicInteger untilStruck = new AtomicInteger(struck);
+            Disk disk = new Disk((_, _) -> {
+                if (untilStruck.getAndDecrement() == 0) {
+                    FileUtils.listFiles(root.toFile(), null, true).stream()
+                            .filter(file -> file.getPath().contains("/draft-")
+                                    && file.getName().endsWith(ending))
+                            .limit(1)
+                            .forEach(FileUtils::deleteQuietly);
+                }
+            });
+            try {
+                new FolderWarehouse(folder, disk).publish(run);
+            } catch (ReckonException e) {
+                assertThat(parquetUnder(folder)).isEmpty();
+                warehouse().publish(run);
+            }
+            assertThat(parquetUnder(folder)).isEqualTo(WHOLE);
+        }
+    }
+
     @Test
     void whatANodeLeavesThatDiesAtAnyStepOfARecordOrProbeIsCollected() throws IOException {
         boolean isDone = false;
@@ -164,7 +191,13 @@ class FolderWarehouseTest extends WarehouseContract {
                         "sync invoices",
                         "sync lines",
                         "sync draft",
+                        "list draft",
+                        "list invoices",
+                        "list lines",
                         "rename night",
+                        "list night",
+                        "list invoices",
+                        "list lines",
                         "sync warehouse",
                         "sync " + root.getFileName());
     }
