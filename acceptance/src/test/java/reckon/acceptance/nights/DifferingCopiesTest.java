@@ -1,6 +1,7 @@
 package reckon.acceptance.nights;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -53,12 +54,7 @@ class DifferingCopiesTest {
             Path other = disks.diskOf(1).resolve(file.getFileName());
             RepeatedKeyTest.replace(other, "51.11", "51.99");
             RepeatedKeyTest.replace(other, "52.11", "52.99");
-            JsonNode both = office.submit("both", TOTAL, ON_WORKERS);
-            if (both.has("error")) {
-                assertThat(both.path("error").asString()).contains("The copies of a.parquet differ");
-            } else {
-                assertThat(total(both)).isIn("[51.11, 52.11]", "[51.99, 52.99]");
-            }
+            aRunThatMeetsBothFails(office);
 
             office.publish("equal", TOTAL, ON_WORKERS);
             kill(cluster, 0);
@@ -67,6 +63,19 @@ class DifferingCopiesTest {
         } finally {
             cluster.stop();
         }
+    }
+
+    /** The scheduler may give every part of the file to one worker, and then another run is tried. */
+    private static void aRunThatMeetsBothFails(Office office) {
+        for (int run = 0; run < 10; run++) {
+            JsonNode both = office.submit("both" + run, TOTAL, ON_WORKERS);
+            if (both.has("error")) {
+                assertThat(both.path("error").asString()).contains("The copies of a.parquet differ");
+                return;
+            }
+            assertThat(total(both)).isIn("[51.11, 52.11]", "[51.99, 52.99]");
+        }
+        fail("no run met both copies");
     }
 
     private static void kill(LocalCluster cluster, int worker) {
