@@ -39,8 +39,9 @@ and 128 are kept. In 2,000 simulated pairs, a first run with a hundredth of the 
 to which it is complete.
 
 A later run with a hundredth of the rows has about one of the 128, which proves nothing. But the earlier run's record of its input lists every
-file. So a run of the same SQL and variables that is at least 16 times smaller is refused if most of its rows are in files with a size and
-fingerprint from that record. With other SQL it may pick other rows of those files, and rewritten files leave no evidence.
+file. So a run with the same variables that is at least 16 times smaller is refused if most of its rows are in files with a size and
+fingerprint from that record. So is one that is 256 times larger and has the earlier one's files, if the SQL is the same too; with other SQL that is
+a growing folder. Rewritten files leave no evidence.
 
 ## Where it is judged
 
@@ -51,16 +52,35 @@ the series would still be unknown.
 
 To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other.
 `LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering. A test of tonight's amount *plus* a
-balance is no such filter. A test of their difference is, since that is how a pipeline bills only what has changed.
-That leaves a hole: `amount - credit > 0` and `amount - billed > 0` are the same plan, and so is `amount > credit`. Both read back a column
-that they wrote, and both give other rows at a second run. Only the column's meaning differs, so the manual states the rule.
+balance is no such filter. A test of their difference may be, since that is how a pipeline bills only what has changed.
+At first every such test counted, because `amount - credit > 0` and `amount - billed > 0` are the same filter, and a credit then let a night be
+billed twice. They differ in what is *written*: only if the column that is read back gets that amount, or that difference, does a second run
+find nothing to bill. `Balances` checks this. To compare the two runs' outputs was rejected, since both kinds give the same customers other amounts.
 
 The exemption holds only against runs that those paths show. At first it held against all, and a table renamed in both places
 billed everything again. Replaced and retired runs stay exempt, since an operator took them out. So do all runs before one that
 was given `--again`, or a growing folder would need that every night. Without numbers there is no series to go by. A shared table
 alone would refuse `trial-*` beside `live-*`, so the earlier run's path must also match the new key. If its only table is renamed,
 it is known by its SQL with the tables' names taken out. A rename together with another edit is exactly what a second pipeline over the
-same input looks like, and runs.
+same input looks like, and runs. It draws no number, so it is no second bill.
+
+Against a run that is no longer left out, "mostly the same rows" was too weak: Tuesday's files repeated a fifth of Monday's, under another
+variable, and that fifth was billed twice. Such a pipeline has said that it wants no row twice, so one shared hash refuses it. A scan's rows include
+the key that it leaves out by, so a match there is no chance. To refuse without any sample would stop the next night behind a path that moves with the month.
+
+## A day that the data picks
+
+`WHERE day = (SELECT max(day) ...)` over a growing folder has the same SQL, no variable and mostly the same rows, and was refused every night.
+
+| Option | Verdict |
+|---|---|
+| The greatest value in the footers, or among the rows that the scan gives | Wrong when the `max` is taken after a filter or a dedup. CSV has no footers. Not built |
+| Compare the published rows | A late file changes every sum, as the next night does. Not built |
+| **One more output, with the day of the rows that passed** | Built, as `PickedDay`. The leader reads its one row and does not publish it |
+
+The rule needs no proof about the comparison: if all rows that pass have one day, runs with two days have numbered other rows. It needs every
+numbered row to have passed. Integers are left out, since `max(version)` picks the same night again, and so is the latest snapshot of a table
+that the events look up. A pipeline without such a `max` keeps its plan.
 
 ## What was wrong at first
 
@@ -78,7 +98,7 @@ same input looks like, and runs.
 ## When the largest source is a reference table
 
 New rates beside the same events look like new events beside the same customers. The join tells them apart: a reference table has
-each key once, keeps its keys, and the smaller source asks for at most half of them. The planner's sample cannot show that keys are
+each key once, keeps its keys, and the smaller source asks for at most half of them, or for some twice. The planner's sample cannot show that keys are
 unique, since a stretch of events can go through the customers in turn. So the pass over whole rows also samples the keys. A large table
 gets that pass only if it is likely to be one: the right side of a left join, or without a repeated key in the planner's sample. The
 settlement's events are neither. The limit of 64 million rows or 1 GiB bounds the cost of a wrong guess. The settlement's customers have up to
@@ -127,21 +147,22 @@ They stored one digest. `FormerDigests` tries the submission with the usual chan
 variables, late files. A renamed, missing or corrected file cannot be undone. Their counts of rows and numbers were rejected as
 evidence, since two nights can have the same.
 
-The warehouse still has their rows. At the commit `FormerTables` compares those with the new run's, without the columns that are made
-from numbers, for up to 16 runs and tables of up to 64 MiB. Equal rows alone would refuse every night of fixed fees. So most of the input
-must also be older than that run, or the table must list the input's rows while no variable is read. On a settlement of 300,000 events
-that 0.2.0 had published, this refused a renamed file, a missing file and an added statement, also after `recover`, and let the next night
-through. It missed the night once all files had new times and one was gone, and after new rates, which change every row.
+The warehouse still has their rows. "The same series and variables" would be the plain rule, but 0.2.0 stored its variables only inside the digest.
+The first `FormerTables` looked for proof that a night was the *same*, in four ways, and let all else run. Three nights that 0.2.0 had published were
+then billed twice on real processes: 8 million lines (113 MB) with a file missing, events whose times were corrected by two hours, and sums over
+rewritten files. The burden is now reversed. One table is compared, the largest, and a run passes only if that shows *another* night:
 
-"The same series and variables" would be the plain rule, but 0.2.0 stored its variables only inside the digest. A date in the key is no
-substitute: it may be the day of the run, which is the next night's variable. Two more comparisons were added instead.
+| The table has | Verdict |
+|---|---|
+| Times whose medians are 14 hours and 1.5 quartile ranges apart | Another night. Of a table over 64 MiB, the file with the middle row is enough |
+| Mostly other values in the column that has the most | Another night |
+| The same times and ids | The same night |
+| The same rows but for their times, or too many to compare | Refused. So is the next night of fixed fees, once |
+| The same customers with other amounts | Another night, unless the old key names it or the files' times show a correction |
 
-- If the largest table has many times within two days, it lists events. They are compared by time and by the column with the most values, whatever
-  the amounts and the files' times. Events from after a run are not compared with it, so later nights do not read its tables.
-  Other events also overrule equal invoices, if a variable is read: a generated next night with the same seed had been refused for those.
-  The price is that a night of 0.2.0 whose times were all corrected runs again.
-- If the largest source is all older than the run, another is newer, and the count of rows is equal, every table is compared without its
-  fractional columns. A backlog night with exactly that count, the same customers and new rates is refused wrongly, and needs `--again`.
+All three were then refused, and each next night ran. The last row is the one guess that is left. To refuse it would stop the first night of every
+pipeline that publishes only sums, since new files with other sums are all that a next night ever shows. With the large table, the commit's look at its
+input and files took 177 and 190 ms against 22 and 31 (two runs each, on a shared machine). That ends 35 days after the last run of 0.2.0.
 
-A pipeline that publishes only sums stays open once its files have new times: equal sums are also the next night of fixed fees. So does a night whose
-tables are all over 64 MiB, which the leader would have to download at each commit.
+A repeated key of 0.2.0 is refused if a file that its fingerprint covers only in part is newer than the run. That also refuses a copy, which costs little,
+since `output` has the result. Its time zone was never stored, and a repeated key returns what was published.

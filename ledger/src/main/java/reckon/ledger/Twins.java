@@ -59,21 +59,24 @@ final class Twins {
         }
         List<PublishedPath> leftOut =
                 night.leavesOut().stream().map(PublishedPath::new).toList();
+        boolean pickedSince = false;
         for (Run rival : rivals.reversed()) {
             Night earlier = rival.profile().night();
             if (earlier == null && rival.digest().equals(night.formerDigest()) && !takesUpReplacedRows(run.profile())) {
                 return Optional.of(new Refused(
                         Reason.ALREADY_BILLED,
-                        "This night is already billed: key '%s' drew from the same series, over mostly the same rows."
+                        ("This night is already billed, as far as can be told: key '%s' drew from the same series, and"
+                                                + " its release kept no sample that would show this to be another night.")
                                         .formatted(rival.key())
-                                + WAYS_ON.formatted(rival.key())));
+                                + WAYS_ON.formatted(rival.key())
+                                + " If this is another night, give --again too; later nights will not need it."));
             }
             if (earlier == null || !rival.state().isCommitted()) {
                 continue;
             }
             if (leavesOut(leftOut, rival, published)) {
                 // An operator has had these rows billed anew, and from then on that run stands for them.
-                if (earlier.mayOverlap() && night.repeats(earlier)) {
+                if (earlier.mayOverlap() && night.billsAgain(earlier)) {
                     break;
                 }
                 continue;
@@ -83,7 +86,12 @@ final class Twins {
                     .findFirst()
                     .map("drew from the series '%s'"::formatted)
                     .or(() -> tableOfSamePipeline(run, rival).map("wrote the table %s"::formatted));
-            if (deed.isPresent() && (night.repeats(earlier) || rival.digest().equals(night.formerDigest()))) {
+            // A run that did not record its day was settled by the first one after it that did.
+            pickedSince |= deed.isPresent() && night.hasPicked() && earlier.hasPicked();
+            if (pickedSince && !earlier.hasPicked()) {
+                continue;
+            }
+            if (deed.isPresent() && (night.billsAgain(earlier) || rival.digest().equals(night.formerDigest()))) {
                 return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), deed.get())));
             }
         }
@@ -134,14 +142,14 @@ final class Twins {
         if (!night.covers().isEmpty()) {
             return start + "the same published runs." + WAYS_ON.formatted(key);
         }
-        String rows =
-                start + "mostly the same rows of " + night.sources().getFirst().name() + ".";
+        String source = night.sources().getFirst().name();
         if (!night.leavesOut().isEmpty()) {
-            return rows + " This pipeline leaves out only published/" + String.join(", published/", night.leavesOut())
+            return "Rows of %s are already billed: key '%s' %s.".formatted(source, key, deed)
+                    + " This pipeline leaves out only published/" + String.join(", published/", night.leavesOut())
                     + ", where that run is not. Widen the path, or list the table's former name too."
                     + WAYS_ON.formatted(key);
         }
-        return rows + WAYS_ON.formatted(key)
+        return start + "mostly the same rows of " + source + "." + WAYS_ON.formatted(key)
                 + " If this is another night, because those rows are a reference table or hold many nights, let the"
                 + " pipeline read a variable that names the night, as in getvariable('day') with --set day=...";
     }

@@ -20,6 +20,7 @@ import reckon.input.RowSampler;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Json;
+import reckon.plan.Pipeline;
 import reckon.plan.PublishedPath;
 import reckon.plan.Rel;
 import reckon.plan.Source;
@@ -33,6 +34,7 @@ import reckon.planner.Planned;
 import reckon.planner.estimate.Lookup;
 import reckon.planner.rewrite.LeavesOutBilled;
 import reckon.planner.rewrite.NumberedColumns;
+import reckon.planner.rewrite.PickedDay;
 import reckon.planner.rewrite.ReadFields;
 import reckon.sql.Wording;
 
@@ -68,7 +70,7 @@ final class Billing {
 
     Billing(PipelineRequest request, Planning planning) {
         this.request = request;
-        planned = planning.plan();
+        planned = planOf(planning);
         sources = new ArrayList<>(planned.plan().sources());
         variables = Wording.variablesRead(request.sql(), request.variables());
         numberedColumns = NumberedColumns.of(planning.pipeline());
@@ -99,6 +101,18 @@ final class Billing {
                     .limit(SAMPLED_SOURCES)
                     .forEach(index -> sample(index, read.get(index), planning));
         }
+    }
+
+    private static Planned planOf(Planning planning) {
+        Pipeline pipeline = planning.pipeline();
+        Pipeline telling = IntStream.range(0, pipeline.sources().size())
+                .boxed()
+                .filter(index -> !pipeline.sources().get(index).spec().published())
+                .max(Comparator.comparingLong(
+                        index -> pipeline.sources().get(index).rows()))
+                .map(largest -> PickedDay.tell(pipeline, largest, planning.statistics(), planning.options()))
+                .orElse(pipeline);
+        return new Planning(telling, planning.statistics(), planning.options()).plan();
     }
 
     Planned planned() {

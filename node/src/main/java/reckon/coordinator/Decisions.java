@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.input.Parallel;
+import reckon.input.TableCopies;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
@@ -31,6 +32,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.plan.night.Night;
 import reckon.plan.night.Scanned;
+import reckon.planner.rewrite.PickedDay;
 import reckon.raft.Outcome;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
@@ -164,7 +166,22 @@ final class Decisions implements AutoCloseable {
                 }
             }
         }
+        files.removeIf(file -> file.table().equals(PickedDay.TABLE));
         return files;
+    }
+
+    private static Night withPickedDay(Night night, List<TaskReport> reports) {
+        List<TaskReport.OutputFile> picked = reports.stream()
+                .flatMap(report -> report.files().stream())
+                .filter(file -> file.table().equals(PickedDay.TABLE) && file.rows() > 0)
+                .toList();
+        if (picked.isEmpty() || night.sources().isEmpty()) {
+            return night;
+        }
+        try (TableCopies copies = new TableCopies()) {
+            return night.picking(
+                    copies.rows("FROM " + copies.readerOf(picked)).getFirst().getFirst());
+        }
     }
 
     private Command.Publish publication(
@@ -202,14 +219,14 @@ final class Decisions implements AutoCloseable {
         InputVersions input = versions.apply(active.plan().request());
         String twin = new FormerTables(active, night, files, work.inputRows()).among(rivals, replaced);
         if (twin.isEmpty() && night.formerDigest().isEmpty()) {
-            twin = input.largerTwin(
+            twin = input.unequalTwin(
                     active,
                     night,
                     rivals.stream().filter(run -> !replaced.contains(run)).toList());
         }
         return input.keep(
                 active,
-                twin.isEmpty() ? night : night.billedAs(twin),
+                withPickedDay(twin.isEmpty() ? night : night.billedAs(twin), reports),
                 reports,
                 early,
                 sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));

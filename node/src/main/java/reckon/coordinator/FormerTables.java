@@ -6,30 +6,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.input.InputFiles;
 import reckon.input.SharedRows;
+import reckon.input.SharedRows.Likeness;
 import reckon.ledger.Run;
 import reckon.plan.Json;
 import reckon.plan.PublishedPath;
-import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.night.Night;
+import reckon.sql.Wording;
 import reckon.warehouse.Warehouse;
 
 /**
- * Finds a night among the runs of stored format 1 by what they published, where {@link FormerDigests} cannot undo the
- * change. Equal bills alone do not make one night, since a fixed fee is the same every time. So the input must have been
- * there when that run was admitted, or the table must list the input's rows or a night's events.
+ * Finds a night among the runs of stored format 1, where {@link FormerDigests} cannot undo the change. Those kept no
+ * sample, so a run counts as theirs unless its table differs from their largest, and not by a correction of their files.
  *
  * @param files that the run is about to commit
  */
 record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long inputRows) {
-    private static final int MOST_RUNS = 16;
-    private static final long MOST_TABLE_BYTES = 64 << 20;
+    private static final int MOST_RUNS = 64;
     /** After that, a night whose files and count of rows are new costs no comparison. */
     private static final Duration RECENT = Duration.ofDays(35);
 
@@ -39,157 +40,121 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
      * @param rivals the runs that drew from one of its series, the latest first
      */
     String among(List<Run> rivals, List<Run> replaced) {
-        if (night.mayOverlap() || !night.covers().isEmpty()) {
+        if (night.mayOverlap() || !night.covers().isEmpty() || night.sources().isEmpty()) {
             return "";
         }
         List<Run> former = rivals.stream()
-                // Whoever gave --again since has said that equal bills are in order.
-                .takeWhile(run ->
-                        run.profile().night() == null || !run.profile().night().mayOverlap())
                 .filter(run -> run.profile().night() == null && !replaced.contains(run))
-                .filter(run -> inputRowsOf(run) == inputRows || hadItsInput(run) || isRecent(run))
-                .sorted(Comparator.comparing(run -> inputRowsOf(run) != inputRows))
+                .filter(run -> isRecent(run) || hasAsManyRowsAs(run) || hadSomeInput(run) || isNamedBy(run))
+                .sorted(Comparator.comparing(run -> !hasAsManyRowsAs(run) && !isNamedBy(run)))
                 .limit(MOST_RUNS)
                 .toList();
         if (former.isEmpty()) {
             return "";
         }
+        // Whoever gave --again since has said that nights which only look alike are in order.
+        boolean doubts = rivals.stream()
+                .flatMap(run -> Stream.ofNullable(run.profile().night()))
+                .noneMatch(Night::mayOverlap);
         Warehouse warehouse = Warehouse.open(active.warehouse());
-        try (SharedRows rows = new SharedRows()) {
+        try (SharedRows rows = new SharedRows(
+                !night.variables().isEmpty(), Wording.readsClock(request().sql()))) {
             return former.stream()
-                    .filter(run -> warehouse
+                    .filter(run -> switch (warehouse
                             .find(run.key())
-                            .filter(found -> billsAsIn(run, found.files(), rows))
-                            .isPresent())
+                            .map(found -> likenessTo(run, found.files(), rows))
+                            .orElse(Likeness.OTHER_AMOUNTS)) {
+                        case OTHER -> false;
+                        case OTHER_AMOUNTS -> doubts && (isNamedBy(run) || correctsInputOf(run));
+                        case UNRELATED -> doubts && (isNamedBy(run) || (hasAsManyRowsAs(run) && hadSomeInput(run)));
+                        case ALIKE -> doubts || isNamedBy(run);
+                        case SAME_EVENTS -> true;
+                    })
                     .map(Run::digest)
                     .findFirst()
                     .orElse("");
         }
     }
 
-    private boolean billsAsIn(Run run, List<OutputFile> published, SharedRows rows) {
-        SortedMap<String, List<String>> tables = active.plan().numberedColumns();
-        List<String> names =
-                published.stream().map(OutputFile::table).distinct().toList();
+    /** Only the largest table counts, since a smaller one may list the same held events night after night. */
+    private Likeness likenessTo(Run run, List<OutputFile> published, SharedRows rows) {
+        Map<String, List<OutputFile>> earlier = byTable(published);
         if (night.leavesOut().stream()
                 .map(PublishedPath::new)
-                .anyMatch(path -> names.stream().anyMatch(name -> path.matches(run.key(), name)))) {
-            return false;
+                .anyMatch(path -> earlier.keySet().stream().anyMatch(name -> path.matches(run.key(), name)))) {
+            return Likeness.OTHER;
         }
-        boolean hadInput = hadItsInput(run);
-        // Without a variable, other times are more likely a corrected zone or format than another night.
-        Optional<Boolean> sameEvents = listsItsEvents(run, published, rows)
-                .filter(same -> same || !night.variables().isEmpty());
-        if (sameEvents.isPresent()) {
-            return sameEvents.get();
+        Map<String, List<OutputFile>> own = byTable(files);
+        String name = largestOf(earlier).orElse("");
+        // A table that this pipeline lacks may have been renamed.
+        own.keySet().removeIf(table -> !table.equals(name) && earlier.containsKey(table));
+        return Optional.of(name)
+                .filter(own::containsKey)
+                .or(() -> largestOf(own))
+                .map(table -> rows.compare(
+                        earlier.getOrDefault(name, List.of()),
+                        own.getOrDefault(table, List.of()),
+                        active.plan().numberedColumns().getOrDefault(table, List.of()),
+                        Instant.ofEpochMilli(run.admittedAtMillis())))
+                .orElse(Likeness.UNRELATED);
+    }
+
+    /**
+     * The next night's files all came after that run, or were added to its own for another variable. Or they all came before
+     * it, and are not its own.
+     */
+    private boolean correctsInputOf(Run run) {
+        int added = Planning.inputFiles(active.plan().stages().sources())
+                - figuresOf(run).inputFiles();
+        if (night.sources().stream().flatMap(billed -> areOlder(billed, run)).allMatch(older -> older)) {
+            return added < 0 || (hasAsManyRowsAs(run) && night.variables().isEmpty());
         }
-        if (hadInput && changesOnlyRatesOf(run, published, rows)) {
-            return true;
-        }
-        return names.stream().anyMatch(name -> {
-            List<OutputFile> earlier = filesOf(name, published);
-            boolean listsInput =
-                    2 * earlier.stream().mapToLong(OutputFile::rows).sum() > inputRowsOf(run);
-            // A table that this pipeline lacks may have been renamed.
-            return fits(earlier)
-                    && tables.entrySet().stream()
-                            .filter(own -> tables.containsKey(name)
-                                    ? own.getKey().equals(name)
-                                    : !names.contains(own.getKey()))
-                            .filter(own -> hadInput
-                                    ? listsInput || !own.getValue().isEmpty()
-                                    : listsInput && night.variables().isEmpty())
-                            .filter(own -> fits(filesOf(own.getKey(), files)))
-                            .anyMatch(own -> rows.areMost(earlier, filesOf(own.getKey(), files), own.getValue()));
-        });
+        return hadSomeInput(run) && (added <= 0 || night.variables().isEmpty());
     }
 
-    /** Only the largest table counts, since a smaller one may list the same held events night after night. */
-    private Optional<Boolean> listsItsEvents(Run run, List<OutputFile> published, SharedRows rows) {
-        return rowsByTable(published).entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .filter(name -> bothFit(name, published))
-                .flatMap(name -> rows.listTheSameEvents(
-                        filesOf(name, published),
-                        filesOf(name, files),
-                        numbered(name),
-                        Instant.ofEpochMilli(run.admittedAtMillis())));
+    /** Whether its key has the value of every variable that is read, as in {@code night-2027-01-04}. */
+    private boolean isNamedBy(Run run) {
+        return !night.variables().isEmpty()
+                && Wording.variablesRead(request().sql(), request().variables()).values().stream()
+                        .allMatch(value -> Pattern.compile("(?<!\\p{Alnum})" + Pattern.quote(value) + "(?!\\p{Alnum})")
+                                .matcher(run.key())
+                                .find());
     }
 
-    private boolean changesOnlyRatesOf(Run run, List<OutputFile> published, SharedRows rows) {
-        List<String> names = rowsByTable(published).entrySet().stream()
-                .filter(table -> table.getValue() > 0 && bothFit(table.getKey(), published))
-                .map(Map.Entry::getKey)
-                .toList();
-        return !names.isEmpty()
-                && hasOnlyNewRatesSince(run)
-                && names.stream()
-                        .allMatch(name -> rows.areMostButForAmounts(
-                                filesOf(name, published), filesOf(name, files), numbered(name)));
+    private boolean hadSomeInput(Run run) {
+        return areOlder(night.sources().getFirst(), run).anyMatch(older -> older);
     }
 
-    private static Map<String, Long> rowsByTable(List<OutputFile> files) {
-        return files.stream()
-                .collect(Collectors.groupingBy(OutputFile::table, Collectors.summingLong(OutputFile::rows)));
+    private Stream<Boolean> areOlder(Night.Billed billed, Run run) {
+        return InputFiles.writtenMillis(active.plan().stages().sources().get(billed.source())).values().stream()
+                .map(millis -> millis != 0 && millis <= run.admittedAtMillis());
     }
 
-    private boolean bothFit(String table, List<OutputFile> published) {
-        return fits(filesOf(table, published)) && fits(filesOf(table, files));
-    }
-
-    private List<String> numbered(String table) {
-        return active.plan().numberedColumns().getOrDefault(table, List.of());
-    }
-
-    /** Whether most rows of the largest source are in files that were written before the run was admitted. */
-    private boolean hadItsInput(Run run) {
-        return !night.sources().isEmpty()
-                && 2 * rowsOlderThan(run, night.sources().getFirst())
-                        >= sourceOf(night.sources().getFirst()).rows();
-    }
-
-    /** Whether it reads exactly as many rows, and has a file that is newer than that run, but not in its largest source. */
-    private boolean hasOnlyNewRatesSince(Run run) {
-        Predicate<Night.Billed> isOld =
-                billed -> rowsOlderThan(run, billed) == sourceOf(billed).rows();
-        return inputRowsOf(run) == inputRows
-                && isOld.test(night.sources().getFirst())
-                && !night.sources().stream().allMatch(isOld);
-    }
-
-    private Source sourceOf(Night.Billed billed) {
-        return active.plan().stages().sources().get(billed.source());
-    }
-
-    private long rowsOlderThan(Run run, Night.Billed billed) {
-        Source source = sourceOf(billed);
-        Map<String, Long> written = InputFiles.writtenMillis(source);
-        return source.files().stream()
-                .filter(file -> {
-                    long millis = written.getOrDefault(file.path(), 0L);
-                    return millis != 0 && millis <= run.admittedAtMillis();
-                })
-                .mapToLong(Source.PinnedFile::rows)
-                .sum();
+    private boolean hasAsManyRowsAs(Run run) {
+        return figuresOf(run).inputRows() == inputRows;
     }
 
     private boolean isRecent(Run run) {
         return active.run().admittedAtMillis() - run.admittedAtMillis() < RECENT.toMillis();
     }
 
-    private static List<OutputFile> filesOf(String table, List<OutputFile> files) {
-        return files.stream().filter(file -> file.table().equals(table)).toList();
+    private PipelineRequest request() {
+        return active.plan().request();
     }
 
-    private static boolean fits(List<OutputFile> table) {
-        return !table.isEmpty() && table.stream().mapToLong(OutputFile::bytes).sum() <= MOST_TABLE_BYTES;
+    private static Map<String, List<OutputFile>> byTable(List<OutputFile> files) {
+        return files.stream().collect(Collectors.groupingBy(OutputFile::table, TreeMap::new, Collectors.toList()));
     }
 
-    private static long inputRowsOf(Run run) {
+    private static Optional<String> largestOf(Map<String, List<OutputFile>> tables) {
+        return tables.entrySet().stream()
+                .max(Comparator.comparingLong(table ->
+                        table.getValue().stream().mapToLong(OutputFile::rows).sum()))
+                .map(Map.Entry::getKey);
+    }
+
+    private static RunStatus.Figures figuresOf(Run run) {
         String summary = run.result().summary();
-        return summary.isEmpty()
-                ? 0
-                : Json.TEXT.readValue(summary, RunStatus.Figures.class).inputRows();
+        return summary.isEmpty() ? RunStatus.Figures.NONE : Json.TEXT.readValue(summary, RunStatus.Figures.class);
     }
 }

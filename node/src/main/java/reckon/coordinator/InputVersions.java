@@ -20,7 +20,7 @@ import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 record InputVersions(Records records, InputFiles input) {
-    private static final int MOST_LARGER_RUNS = 16;
+    private static final int MOST_UNEQUAL_RUNS = 16;
 
     /**
      * Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned.
@@ -55,21 +55,22 @@ record InputVersions(Records records, InputFiles input) {
     }
 
     /**
-     * The digest of a far larger run that had most of this one's files, under whatever names, or empty.
+     * The digest of a far larger or smaller run, if the smaller one's files are mostly the other's under whatever names.
      *
      * @param rivals the latest first
      */
-    String largerTwin(ActiveRun active, Night night, List<Run> rivals) {
+    String unequalTwin(ActiveRun active, Night night, List<Run> rivals) {
         int compared = 0;
         for (Run rival : rivals) {
             Night earlier = rival.profile().night();
-            Optional<Night.Billed> sliver = Optional.ofNullable(earlier).flatMap(night::sliverOf);
-            if (earlier == null || sliver.isEmpty() || compared++ >= MOST_LARGER_RUNS) {
+            Optional<Night.Unequal> sliver = Optional.ofNullable(earlier).flatMap(night::outOfProportionTo);
+            if (earlier == null || sliver.isEmpty() || compared++ >= MOST_UNEQUAL_RUNS) {
                 continue;
             }
             Source source = active.plan().stages().sources().get(sliver.get().source());
             if (records.parse(earlier.input(), InputStream::readAllBytes)
-                    .filter(bytes -> InputRecord.decode(bytes).hasMostOf(source))
+                    .filter(bytes -> 2 * InputRecord.decode(bytes).rowsOf(source)
+                            > sliver.get().fewerRows())
                     .isPresent()) {
                 return rival.digest();
             }

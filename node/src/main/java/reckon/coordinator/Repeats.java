@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import reckon.input.InputFiles;
 import reckon.ledger.PublishedRuns;
+import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
+import reckon.plan.Source;
 import reckon.plan.night.Night;
 
 /** Compares a submission's files with those of runs that look the same to the ledger. Its methods block. */
@@ -50,7 +53,9 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
             services.changes().await(LOOK_AGAIN, () -> !latest(found).state().isUndecided());
             run = latest(found);
         }
-        if (run.state().isCommitted()) {
+        if (run.state().isCommitted() && run.profile().night() == null) {
+            requireUntouchedSince(run);
+        } else if (run.state().isCommitted()) {
             Optional<String> changed = versions.changedSince(run, billing.files());
             if (changed.isPresent()) {
                 throw Majority.asMistake(Refused.otherInput(run.key(), changed.get()));
@@ -76,6 +81,25 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
         return differs ? distinguish(Billing.hashOf(identity + alike.getFirst().id()), committed) : identity;
     }
 
+    /** A run of stored format 1 kept no hash of what it read, so only the times of its files can tell. */
+    private void requireUntouchedSince(Run run) {
+        input().flatMap(source -> InputFiles.largeAndWrittenAfter(source, run.admittedAtMillis()).stream())
+                .findFirst()
+                .ifPresent(path -> {
+                    throw Majority.asMistake(new Refused(
+                            Reason.KEY_TAKEN,
+                            ("Key '%1$s' already has a run, and %2$s was written after it. Its release kept no hash that"
+                                            + " would show the content to be the same. `reckon output '%1$s'` gives its"
+                                            + " result. To correct that run, give a new key and --replaces '%1$s'.")
+                                    .formatted(run.key(), path)));
+                });
+    }
+
+    private Stream<Source> input() {
+        return billing.stages().sources().stream()
+                .filter(source -> !source.spec().published());
+    }
+
     private Run latest(Run run) {
         return services.majority()
                 .read(view -> view.runById(run.id()))
@@ -83,9 +107,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
     }
 
     private boolean isWrittenAfter(Run run) {
-        return billing.stages().sources().stream()
-                .filter(source -> !source.spec().published())
-                .flatMap(source -> InputFiles.writtenMillis(source).values().stream())
+        return input().flatMap(source -> InputFiles.writtenMillis(source).values().stream())
                 .anyMatch(written -> written > run.admittedAtMillis());
     }
 }

@@ -15,6 +15,7 @@ import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
 import reckon.plan.night.Night;
 import reckon.planner.explain.Explanation;
+import reckon.planner.rewrite.PickedDay;
 import reckon.warehouse.Warehouse;
 
 /**
@@ -58,7 +59,10 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
     }
 
     private RunProfile profileOf(StagePlan plan, Night night) {
-        List<String> tables = plan.tables().stream().map(StagePlan.Table::name).toList();
+        List<String> tables = plan.tables().stream()
+                .map(StagePlan.Table::name)
+                .filter(name -> !name.equals(PickedDay.TABLE))
+                .toList();
         return new RunProfile(true, tables, Planning.publishedPaths(plan.sources()), request.replaces(), night);
     }
 

@@ -41,6 +41,16 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         return times;
     }
 
+    /** A file that was written after that time, and of which a fingerprint covers only some parts. */
+    public static Optional<String> largeAndWrittenAfter(Source source, long millis) {
+        Map<String, Long> written = writtenMillis(source);
+        return source.files().stream()
+                .filter(file ->
+                        file.bytes() > Fingerprint.WHOLE_BYTES && written.getOrDefault(file.path(), 0L) > millis)
+                .map(PinnedFile::path)
+                .findFirst();
+    }
+
     /** Of those that are there. */
     Map<String, Long> sizesOf(Collection<String> paths) {
         return sizesOf(paths, _ -> machines.keySet());

@@ -2,35 +2,43 @@ package reckon.input;
 
 import static java.util.stream.Collectors.joining;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
-import reckon.s3.S3Address;
-import reckon.s3.S3Store;
 import reckon.sql.Sql;
 
-/** Compares tables that runs have written, on copies in this process. For one thread; its methods block. */
+/** Compares a run's table with those of earlier runs. For one thread; its methods block. */
 public final class SharedRows implements AutoCloseable {
-    /** By the quartiles, since a few events are always late. */
-    private static final String IS_ONE_NIGHT =
-            "count(DISTINCT t) >= 16 AND quantile_disc(t, 0.75) - quantile_disc(t, 0.25) <= "
-                    + Duration.ofDays(2).toSeconds();
-    /** Times may be local. */
-    private static final Duration ZONE_AHEAD = Duration.ofHours(14);
+    private static final long MOST_TABLE_BYTES = 64 << 20;
+    /** Times may be local, or corrected for their zone. */
+    private static final double ZONE_SECONDS = 14 * 3600;
+    /** Times that spread further than a month's events do are not those of what is billed. */
+    private static final long MOST_SPREAD_SECONDS = Duration.ofDays(20).toSeconds();
+    /** The middles of two periods in a row are two spreads apart. */
+    private static final double SPREADS_APART = 1.5;
+
+    private static final int LEAST_EVENT_TIMES = 16;
+
+    public enum Likeness {
+        /** They are of other periods, or list other things. */
+        OTHER,
+        /** They list the same things, such as customers, and mostly with other values. */
+        OTHER_AMOUNTS,
+        /** They have no column in common. */
+        UNRELATED,
+        /** Nothing tells them apart: they are mostly equal but for their times, too large, or unreadable. */
+        ALIKE,
+        SAME_EVENTS
+    }
 
     private record Field(String sql, String type) {
         boolean isTime() {
-            return type.startsWith("TIMESTAMP");
+            return type.startsWith("TIMESTAMP") || type.equals("DATE");
         }
 
         boolean isAmount() {
@@ -38,122 +46,159 @@ public final class SharedRows implements AutoCloseable {
         }
     }
 
-    private final Database database = new Database(List.of(Scratch.FOLDER));
-    private final Map<String, Path> copies = new HashMap<>();
+    /** In seconds. By the quartiles, since a few events are always late. */
+    private record Period(double middle, double spread, double times) {
+        boolean isApartFrom(Period other) {
+            return Math.abs(middle - other.middle)
+                    > Math.max(ZONE_SECONDS, SPREADS_APART * Math.max(spread, other.spread));
+        }
 
-    /**
-     * Whether most of the smaller table's distinct rows are in the other, by the earlier one's columns. It is false if
-     * the later one lacks any of those, or if they cannot be read or compared.
-     */
-    public boolean areMost(List<OutputFile> earlier, List<OutputFile> later, List<String> ignored) {
-        return share(earlier, later, () -> fieldsOf(earlier, ignored)).orElse(false);
+        boolean isOfEvents() {
+            return times >= LEAST_EVENT_TIMES;
+        }
     }
 
-    /** The same, without the columns that have fractions, which new rates change. */
-    public boolean areMostButForAmounts(List<OutputFile> earlier, List<OutputFile> later, List<String> ignored) {
-        return share(
-                        earlier,
-                        later,
-                        () -> fieldsOf(earlier, ignored).stream()
-                                .filter(column -> !column.isAmount())
-                                .toList())
-                .orElse(false);
+    private final TableCopies copies = new TableCopies();
+    private final boolean readsVariable;
+    private final boolean readsClock;
+
+    /** Of the later run's pipeline. */
+    public SharedRows(boolean readsVariable, boolean readsClock) {
+        this.readsVariable = readsVariable;
+        this.readsClock = readsClock;
     }
 
     /**
-     * Whether both list mostly the same events. Empty unless the later one lists a night's events, which have many times
-     * within a few days, and are known by their time and the column that has the most values beside it.
-     *
+     * @param numbered the later table's columns that are made from drawn numbers
      * @param written when the earlier table was. Events since then are not in it, and it is not even read for them.
      */
-    public Optional<Boolean> listTheSameEvents(
-            List<OutputFile> earlier, List<OutputFile> later, List<String> ignored, Instant written) {
-        return ifReadable(() -> {
-            String table = readerOf(later);
-            List<Field> columns = fieldsOf(later, ignored);
-            return columns.stream()
-                    .filter(column -> column.isTime() && holdsOfTimes(IS_ONE_NIGHT, column, table))
-                    .findFirst()
-                    .flatMap(time -> holdsOfTimes(
-                                    "quantile_disc(t, 0.25) > "
-                                            + written.plus(ZONE_AHEAD).getEpochSecond(),
-                                    time,
-                                    table)
-                            ? Optional.of(false)
-                            : idAmong(columns, table).flatMap(id -> share(earlier, later, () -> List.of(time, id))));
-        });
-    }
-
-    private Optional<Field> idAmong(List<Field> columns, String table) {
-        return columns.stream()
-                .filter(column -> !column.isTime() && !column.isAmount())
-                .map(column -> Map.entry(
-                        column,
-                        Long.parseLong(
-                                database.text("(SELECT count(DISTINCT %s) FROM %s)".formatted(column.sql(), table)))))
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey);
-    }
-
-    private boolean holdsOfTimes(String condition, Field time, String table) {
-        return Boolean.parseBoolean(database.text(
-                "(SELECT %s FROM (SELECT epoch(%s) AS t FROM %s))".formatted(condition, time.sql(), table)));
-    }
-
-    private List<Field> fieldsOf(List<OutputFile> table, List<String> ignored) {
-        return database.rows("DESCRIBE FROM " + readerOf(table)).stream()
-                .filter(row -> ignored.stream().noneMatch(row.getFirst()::equalsIgnoreCase))
-                .map(row -> new Field(Sql.identifier(row.getFirst()), row.get(1)))
-                .toList();
-    }
-
-    private Optional<Boolean> share(List<OutputFile> earlier, List<OutputFile> later, Supplier<List<Field>> compared) {
-        return ifReadable(() -> {
-            String columns = compared.get().stream().map(Field::sql).collect(joining(", "));
-            return columns.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(Boolean.parseBoolean(
-                            database.text("""
-                    (WITH a AS (SELECT DISTINCT %1$s FROM %2$s), b AS (SELECT DISTINCT %1$s FROM %3$s)
-                     SELECT 2 * count(*) > least((SELECT count(*) FROM a), (SELECT count(*) FROM b))
-                     FROM (FROM a INTERSECT FROM b))""".formatted(columns, readerOf(earlier), readerOf(later)))));
-        });
-    }
-
-    private static Optional<Boolean> ifReadable(Supplier<Optional<Boolean>> comparison) {
+    public Likeness compare(List<OutputFile> earlier, List<OutputFile> later, List<String> numbered, Instant written) {
         try {
-            return comparison.get();
+            List<Field> own = fieldsOf(later).stream()
+                    .filter(field -> numbered.stream().map(Sql::identifier).noneMatch(field.sql()::equalsIgnoreCase))
+                    .toList();
+            List<Field> times = own.stream()
+                    .filter(field -> field.isTime() && isOfTheNight(periodOf(field, later)))
+                    .toList();
+            if (!times.isEmpty()
+                    && times.stream()
+                            .map(time -> periodOf(time, later))
+                            .allMatch(period -> period.isOfEvents()
+                                    && period.middle() - period.spread() / 2
+                                            > (double) written.getEpochSecond() + ZONE_SECONDS)) {
+                return Likeness.OTHER;
+            }
+            List<Field> common = among(fieldsOf(earlier), own);
+            return common.isEmpty() ? Likeness.UNRELATED : compare(earlier, later, common, among(times, common));
         } catch (ReckonException e) {
             if (e.kind() == ReckonException.Kind.TRANSIENT) {
                 throw e;
             }
-            return Optional.empty();
+            return Likeness.ALIKE;
         }
     }
 
-    private String readerOf(List<OutputFile> files) {
-        return files.stream()
-                .map(file -> Sql.literal(copies.computeIfAbsent(file.location(), SharedRows::copyOf)
-                        .toString()))
-                .collect(joining(", ", "read_parquet([", "], hive_partitioning = false)"));
+    private Likeness compare(List<OutputFile> earlier, List<OutputFile> later, List<Field> common, List<Field> times) {
+        boolean fit = fits(earlier) && fits(later);
+        // Without a variable, the same rows with other times may be a corrected format of dates.
+        if ((readsVariable || !fit)
+                && !times.isEmpty()
+                && times.stream().allMatch(time -> periodOf(time, later).isApartFrom(periodOf(time, earlier)))) {
+            return Likeness.OTHER;
+        }
+        if (!fit) {
+            return Likeness.ALIKE;
+        }
+        List<Field> timeless = common.stream().filter(field -> !field.isTime()).toList();
+        Optional<Field> id = idAmong(timeless, earlier);
+        if (id.isPresent() && !shareMost(earlier, later, List.of(id.get()))) {
+            return Likeness.OTHER;
+        }
+        if (times.stream()
+                .filter(time -> periodOf(time, later).isOfEvents())
+                .anyMatch(time -> shareMost(
+                        earlier,
+                        later,
+                        Stream.concat(Stream.of(time), id.stream()).toList()))) {
+            return Likeness.SAME_EVENTS;
+        }
+        return shareMost(earlier, later, timeless.isEmpty() ? common : timeless)
+                ? Likeness.ALIKE
+                : Likeness.OTHER_AMOUNTS;
     }
 
-    private static Path copyOf(String location) {
-        try {
-            byte[] bytes = S3Address.matches(location)
-                    ? S3Store.shared()
-                            .parse(S3Address.parse(location), InputStream::readAllBytes)
-                            .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, location + " is missing"))
-                    : Files.readAllBytes(Path.of(location));
-            return Scratch.write(Scratch.newPath(".parquet"), bytes);
-        } catch (IOException e) {
-            throw new ReckonException(ReckonException.Kind.DATA, location + " cannot be read", e);
+    /** One time for all rows may be the clock's. */
+    private boolean isOfTheNight(Period period) {
+        return period.times() > (readsClock ? 1 : 0) && period.spread() <= MOST_SPREAD_SECONDS;
+    }
+
+    /** The column with the most values. */
+    private Optional<Field> idAmong(List<Field> columns, List<OutputFile> table) {
+        return columns.stream()
+                .filter(column -> !column.isAmount())
+                .map(column -> Map.entry(
+                        column,
+                        Long.parseLong(
+                                ask("SELECT count(DISTINCT %s) FROM %s".formatted(column.sql(), copies.readerOf(table)))
+                                        .getFirst())))
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
+    private Period periodOf(Field time, List<OutputFile> table) {
+        List<Double> figures = ask("""
+                        SELECT coalesce(median(t), 0), coalesce(quantile_disc(t, 0.75) - quantile_disc(t, 0.25), 0),
+                               count(DISTINCT t)
+                        FROM (SELECT epoch(%s) AS t FROM %s)""".formatted(time.sql(), copies.readerOf(sampleOf(table)))).stream()
+                .map(Double::valueOf)
+                .toList();
+        return new Period(figures.get(0), figures.get(1), figures.get(2));
+    }
+
+    /** Whether most of the smaller table's distinct rows are in the other. */
+    private boolean shareMost(List<OutputFile> earlier, List<OutputFile> later, List<Field> compared) {
+        String columns = compared.stream().map(Field::sql).collect(joining(", "));
+        return Boolean.parseBoolean(ask("""
+                WITH a AS (SELECT DISTINCT %1$s FROM %2$s), b AS (SELECT DISTINCT %1$s FROM %3$s)
+                SELECT 2 * count(*) > least((SELECT count(*) FROM a), (SELECT count(*) FROM b))
+                FROM (FROM a INTERSECT FROM b)""".formatted(columns, copies.readerOf(earlier), copies.readerOf(later)))
+                .getFirst());
+    }
+
+    private List<String> ask(String query) {
+        return copies.rows(query).getFirst();
+    }
+
+    private List<Field> fieldsOf(List<OutputFile> table) {
+        return copies.rows("DESCRIBE FROM " + copies.readerOf(sampleOf(table))).stream()
+                .map(row -> new Field(Sql.identifier(row.getFirst()), row.get(1)))
+                .toList();
+    }
+
+    private static List<Field> among(List<Field> fields, List<Field> others) {
+        return fields.stream()
+                .filter(field -> others.stream().map(Field::sql).anyMatch(field.sql()::equalsIgnoreCase))
+                .toList();
+    }
+
+    /** Of a large table, the file with its middle row. That has the middle time too, whether or not the table is sorted. */
+    private static List<OutputFile> sampleOf(List<OutputFile> table) {
+        long before = table.stream().mapToLong(OutputFile::rows).sum() / 2;
+        for (OutputFile file : table) {
+            before -= file.rows();
+            if (before < 0 && !fits(table)) {
+                return List.of(file);
+            }
         }
+        return table;
+    }
+
+    private static boolean fits(List<OutputFile> table) {
+        return table.stream().mapToLong(OutputFile::bytes).sum() <= MOST_TABLE_BYTES;
     }
 
     @Override
     public void close() {
-        database.close();
-        copies.values().forEach(Scratch::delete);
+        copies.close();
     }
 }

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,7 @@ class UpgradeTest {
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9000,\"INV\":9,\"ORD\":5}");
             keysAndNightsStayUsed(cluster);
             nightsAreKnownByWhatTheyPublished(cluster);
+            filesThatWereWrittenSinceMakeNoOtherNight(cluster);
             aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
             seriesGoOn(cluster);
             oldAndNewSumsAreReadTogether(cluster);
@@ -98,6 +100,25 @@ class UpgradeTest {
                 sql("invoices").replace("invoices", "bills").replace("AS total", "AS total, count(*) AS orders");
         assertThat(cluster.run("edited-2", edited, "--set", "day=2").expect(2).err())
                 .contains("--replaces 'night-2'");
+    }
+
+    private void filesThatWereWrittenSinceMakeNoOtherNight(RunningCluster cluster) throws IOException {
+        Path file = cluster.input().resolve("day=3/depot.csv");
+        String rows = Files.readString(file);
+        FileTime written = Files.getLastModifiedTime(file);
+        Files.writeString(file, rows.replace("\n33000,0,3,", "\n33000,0,9,"));
+        assertThat(night(cluster, "night-3", 3).expect(2).err()).contains("depot.csv was written after", "--replaces");
+        // Every sum is another, and only the key tells.
+        Files.writeString(file, rows.replace(",3,0", ",7,0"));
+        assertThat(night(cluster, "corrected-3", 3).expect(2).err()).contains("--replaces 'night-3'");
+        // Here only the sums do.
+        Files.writeString(
+                Files.createDirectory(cluster.input().resolve("day=copy")).resolve("other.csv"), rows);
+        assertThat(cluster.run("copied-3", sql("invoices"), "--set", "day=copy")
+                        .expect(2)
+                        .err())
+                .contains("--replaces 'night-3'", "If this is another night");
+        Files.setLastModifiedTime(Files.writeString(file, rows), written);
     }
 
     private void aNightRemovedByHandIsMissedUntilItIsRetired(RunningCluster cluster) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
@@ -161,12 +162,22 @@ class SameNightTest {
     }
 
     @Test
+    void orWithOneInTwentyThousand() throws IOException {
+        office.remove("events");
+        office.write("events/early.parquet", events(0, 20));
+        office.publish("first", BILLING);
+        office.write("events/rest.parquet", events(20, 400_000));
+        office.assertBilled(BILLING);
+    }
+
+    @Test
     void soIsOneDepotsFileOfANightThatWasAThousandTimesLarger() throws IOException {
         office.write("events/rest.parquet", events(2000, 400_000));
         office.publish("first", BILLING);
         office.remove("events");
         office.write("events/again.parquet", events(0, 400));
         office.assertBilled(BILLING);
+        office.assertBilled(BILLING.replace("rate)", "rate * 2)"));
         office.write("events/again.parquet", events(400_000, 400_400));
         office.publish("second", BILLING);
     }
@@ -194,6 +205,51 @@ class SameNightTest {
         office.assertBilled(sql.formatted("getvariable('day')"), "variables", Map.of("day", "2027-1-5"));
         office.assertBilled(sql.formatted("'2027-01-05'"));
         office.publish("second", sql.formatted("'2027-01-04'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE seen::DATE = (SELECT max(seen)::DATE FROM e)",
+                "WHERE seen::DATE IN (SELECT max(seen::DATE) FROM e WHERE weight > 0)",
+                "JOIN (SELECT max(seen::DATE) AS day FROM e) ON seen::DATE = day",
+                "WHERE seen >= (SELECT date_trunc('day', seen) FROM e ORDER BY seen DESC LIMIT 1)",
+                "QUALIFY seen::DATE = max(seen::DATE) OVER ()"
+            })
+    void aGrowingFolderRunsAgainOnceItsLatestDayIsAnother(String pick) {
+        String sql = "CREATE VIEW e AS FROM 'events/*.parquet' JOIN 'customers.parquet' USING (customer);"
+                + numbered("SELECT id FROM e " + pick);
+        Path output = Path.of(office.publish("earlier", sql).path("output").asString());
+        assertThat(output.toFile().list()).containsExactlyInAnyOrder("billed", "_run.json");
+        office.write("events/next.parquet", events(90_000, 90_100));
+        assertThat(RunningCluster.table(office.publish("first", sql), "billed")).hasSize(100);
+        office.write("events/late.parquet", events(90_100, 90_110));
+        office.assertBilled(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WHERE seen::DATE <= (SELECT max(seen)::DATE FROM 'events/*.parquet')",
+                "WHERE seen::DATE = (SELECT max(seen)::DATE FROM 'events/*.parquet') UNION SELECT id FROM 'events/*.parquet'"
+            })
+    void butNotIfItAlsoBillsTheDaysBefore(String pick) {
+        String sql = numbered("SELECT id FROM 'events/*.parquet' " + pick);
+        office.publish("first", sql);
+        office.write("events/next.parquet", events(90_000, 90_100));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void norOnceThereIsALaterSnapshotOfTheCustomers() {
+        String sql = numbered("""
+                SELECT id FROM 'events/*.parquet' JOIN 'snapshots/*.parquet' USING (customer)
+                WHERE day = (SELECT max(day) FROM 'snapshots/*.parquet')""");
+        String snapshot = "SELECT range AS customer, DATE '2027-01-04' + %d AS day FROM range(5000)";
+        office.write("snapshots/0.parquet", snapshot.formatted(0));
+        office.publish("first", sql);
+        office.write("snapshots/1.parquet", snapshot.formatted(1));
+        office.assertBilled(sql);
     }
 
     @Test
@@ -250,6 +306,16 @@ class SameNightTest {
         office.deliver(2000);
         office.writeCustomers(5000, "2.5");
         office.publish("second", BILLING);
+    }
+
+    @Test
+    void norIfMostOfThemHaveAnEvent() {
+        String sql = BILLING.replace("events/*", "busy");
+        office.write("busy.parquet", "SELECT i AS id, i % 4000 AS customer, 1 AS weight FROM range(4500) t(i)");
+        office.writeCustomers(5000, "1.5");
+        office.publish("first", sql);
+        office.writeCustomers(5000, "2.5");
+        office.assertBilled(sql);
     }
 
     @Test
@@ -340,6 +406,20 @@ class SameNightTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"/billed/,/charged/,TABLE charged", "$own-*,$own-[st]*,TABLE billed"})
+    void oneThatNoLongerLeavesOutARunIsRefusedForAFewOfItsRowsOnAnotherDay(String path, String newPath, String table) {
+        String sql = numbered("""
+                SELECT id, getvariable('day') AS day FROM 'events/*.parquet' JOIN 'customers.parquet' USING (customer)
+                ANTI JOIN $billed USING (id)""");
+        office.publish("first", sql, "variables", Map.of("day", "monday"));
+        String changed = sql.replace(path, newPath).replace("TABLE billed", table);
+        office.deliver(1600);
+        office.assertBilled(changed, "variables", Map.of("day", "tuesday"));
+        office.deliver(2000);
+        office.publish("second", changed, "variables", Map.of("day", "tuesday"));
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void oneWhosePathIsNarrowedIsRefusedUntilItIsToldToBillAgain(boolean numbers) {
         String unbilled = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)");
@@ -386,6 +466,34 @@ class SameNightTest {
                 "SELECT id FROM read_parquet('events/*.parquet') WHERE weight + (SELECT count(*) FROM $billed) > 2");
         office.publish("first", sql);
         office.assertBilled(sql + "-- again");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | amount / 100                    | amount - earlier > 0
+            false | greatest(earlier - amount, 0)   | amount > earlier
+            false | amount + earlier                | earlier < 1000
+            true  | amount - earlier                | amount - earlier > 0
+            true  | round(amount - earlier, 2)      | abs(amount - earlier) <> 0
+            true  | amount                          | amount > earlier
+            """)
+    void aTestOfAnEarlierNumberLeavesOutOnlyIfThatIsWhatWasBilled(boolean leavesOut, String carried, String test) {
+        String sql = """
+                CREATE VIEW owed AS SELECT customer AS id, amount, coalesce(earlier, 0) AS earlier
+                FROM (SELECT customer, sum(weight) AS amount FROM 'events/*.parquet' GROUP BY ALL) LEFT JOIN (
+                    SELECT id AS customer, sum(carried) AS earlier
+                    FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', carried: 'DECIMAL(18,2)'})
+                    GROUP BY ALL) USING (customer);
+                """
+                + numbered("SELECT id, (%s)::DECIMAL(18, 2) AS carried FROM owed WHERE %s".formatted(carried, test));
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        if (leavesOut) {
+            assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                    .hasSize(3);
+        } else {
+            office.assertBilled(sql);
+        }
     }
 
     @Test

@@ -47,16 +47,15 @@ public record InputRecord(String root, List<File> files) {
         return files;
     }
 
-    /** Whether most of its rows are in files with the size and fingerprint of one of these. */
-    public boolean hasMostOf(Source source) {
+    /** How many of its rows are in files with the size and fingerprint of one of these. */
+    public long rowsOf(Source source) {
         Set<String> known = files.stream()
                 .map(file -> file.bytes() + " " + file.fingerprint())
                 .collect(toSet());
-        long rows = source.files().stream()
+        return source.files().stream()
                 .filter(file -> known.contains(file.bytes() + " " + file.fingerprint()))
                 .mapToLong(Source.PinnedFile::rows)
                 .sum();
-        return 2 * rows > source.rows();
     }
 
     public byte[] encode() {

@@ -1,9 +1,11 @@
 package reckon.plan.night;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerDigest the digest of a run that billed this night though no sample shows it, or empty
  * @param mayOverlap whether it is told to bill again
  * @param leavesOut the paths under {@code published/} whose rows it does not bill again
- * @param variables a hash of the value of each one that the pipeline reads
+ * @param variables a hash of the value of each one that the pipeline reads, and the day that it has {@link #picking picked}
  * @param selection a hash of all that could make its filters choose other rows: SQL, variables, and the clock's date
  * @param covers if its largest source is other pipelines' published tables, a hash of their files; else empty
  * @param sources its largest sources of input, the largest first
@@ -36,6 +38,10 @@ public record Night(
         String input) {
     /** Of a source that is so many times smaller than an earlier one, eight rows are expected in that one's sample. */
     private static final int SLIVER = RowSample.KEPT_HASHES / 8;
+    /** The same, of an earlier source in a later one's sample. */
+    private static final int FORMER_SLIVER = RowSample.ROW_HASHES / 8;
+
+    private static final String PICKED = "(picked day) ";
 
     public Night {
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
@@ -87,9 +93,12 @@ public record Night(
         }
     }
 
+    /** A source of this run's plan, and its rows in this run or an earlier one, whichever has fewer. */
+    public record Unequal(int source, long fewerRows) {}
+
     /** With the samples that the tasks of its run took, and the name of the record of what they read. */
     public Night read(List<Scanned> scans, String record) {
-        return with(record, formerDigest, billed -> {
+        return with(record, formerDigest, variables, billed -> {
             RowSample sample = RowSample.union(scans.stream()
                     .filter(scan -> scan.source() == billed.source())
                     .map(Scanned::sample)
@@ -100,14 +109,26 @@ public record Night(
 
     /** With as much of the samples as later runs need. */
     public Night kept() {
-        return with(input, formerDigest, billed -> billed.sample().kept());
+        return with(input, formerDigest, variables, billed -> billed.sample().kept());
     }
 
     public Night billedAs(String digest) {
-        return with(input, digest, Billed::sample);
+        return with(input, digest, variables, Billed::sample);
     }
 
-    private Night with(String record, String digest, Function<Billed, RowSample> samples) {
+    /** The day that it picked by its data counts as a variable, among runs that turn the same bytes into the same days. */
+    public Night picking(String day) {
+        SortedMap<String, String> values = new TreeMap<>(variables);
+        values.put(PICKED + timeZone + " " + sources.getFirst().reading(), day);
+        return with(input, formerDigest, values, Billed::sample);
+    }
+
+    public boolean hasPicked() {
+        return variables.keySet().stream().anyMatch(name -> name.startsWith(PICKED));
+    }
+
+    private Night with(
+            String record, String digest, SortedMap<String, String> values, Function<Billed, RowSample> samples) {
         List<Billed> sampled = sources.stream()
                 .map(billed -> new Billed(
                         billed.source(),
@@ -121,24 +142,39 @@ public record Night(
                         samples.apply(billed)))
                 .toList();
         return new Night(
-                timeZone,
-                request,
-                identity,
-                digest,
-                mayOverlap,
-                leavesOut,
-                variables,
-                selection,
-                covers,
-                sampled,
-                record);
+                timeZone, request, identity, digest, mayOverlap, leavesOut, values, selection, covers, sampled, record);
+    }
+
+    /** A pipeline that leaves out what is billed means to bill no row twice, whatever night it is for. */
+    public boolean billsAgain(Night earlier) {
+        return repeats(earlier) || (!leavesOut.isEmpty() && sharesSomeRowsWith(earlier));
+    }
+
+    /** A largest source that is mostly the same may be the customers, and then the other sources tell. */
+    private boolean sharesSomeRowsWith(Night earlier) {
+        if (sources.isEmpty()) {
+            return false;
+        }
+        Overlap largest = earlier.overlapWith(sources.getFirst());
+        return largest.isSome()
+                && (!largest.isMost()
+                        || sources.stream()
+                                .filter(earlier::hasKindOf)
+                                .map(earlier::overlapWith)
+                                .allMatch(Overlap::isSome));
+    }
+
+    private Overlap overlapWith(Billed other) {
+        return sources.stream()
+                .filter(own -> own.isKindOf(other) && !own.selectsOtherRows(other))
+                .map(own -> own.sample().overlap(other.sample()))
+                .max(Comparator.comparingInt(Overlap::shared))
+                .orElse(Overlap.NONE);
     }
 
     /** Whether it is for the same values of the variables that both read, and over mostly the same rows. */
-    public boolean repeats(Night earlier) {
-        boolean sameValues = variables.entrySet().stream()
-                .allMatch(own -> own.getValue().equals(earlier.variables.getOrDefault(own.getKey(), own.getValue())));
-        if (!sameValues || !(covers.isEmpty() || covers.equals(earlier.covers))) {
+    private boolean repeats(Night earlier) {
+        if (!agreesWith(earlier)) {
             return false;
         }
         if (sources.isEmpty() || earlier.sources.isEmpty()) {
@@ -173,16 +209,37 @@ public record Night(
                                         : asking.rows()));
     }
 
-    /** Its source of the earlier one's largest kind, if the same SQL and variables now meet too few rows for samples to tell. */
-    public Optional<Billed> sliverOf(Night earlier) {
-        if (!selection.equals(earlier.selection) || !covers.equals(earlier.covers) || earlier.sources.isEmpty()) {
+    /**
+     * The largest source of either, if it has so many more rows in one that the samples cannot tell. A far larger one with
+     * other SQL may be a growing folder.
+     */
+    public Optional<Unequal> outOfProportionTo(Night earlier) {
+        if (!agreesWith(earlier) || earlier.hasPicked()) {
             return Optional.empty();
         }
-        Billed largest = earlier.sources.getFirst();
-        return sources.stream()
-                .filter(largest::isKindOf)
+        return sliverOf(earlier, SLIVER)
+                .or(() -> earlier.sliverOf(this, FORMER_SLIVER)
+                        .filter(_ -> selectsAs(earlier))
+                        .map(sliver -> new Unequal(sources.getFirst().source(), sliver.fewerRows())));
+    }
+
+    private Optional<Unequal> sliverOf(Night larger, int factor) {
+        return larger.sources.stream()
+                .limit(1)
+                .flatMap(largest -> sources.stream()
+                        .filter(largest::isKindOf)
+                        .limit(1)
+                        .filter(own ->
+                                own.rows() != null && largest.rows() != null && factor * own.rows() <= largest.rows()))
                 .findFirst()
-                .filter(own -> own.rows() != null && largest.rows() != null && SLIVER * own.rows() <= largest.rows());
+                .map(own -> new Unequal(own.source(), Objects.requireNonNull(own.rows())));
+    }
+
+    private boolean agreesWith(Night earlier) {
+        return (covers.isEmpty() || covers.equals(earlier.covers))
+                && variables.entrySet().stream()
+                        .allMatch(own ->
+                                own.getValue().equals(earlier.variables.getOrDefault(own.getKey(), own.getValue())));
     }
 
     /** Whether the two have the same SQL and variables. Without numbers, the names of their tables may differ. */

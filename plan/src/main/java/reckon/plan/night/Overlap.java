@@ -16,6 +16,10 @@ record Overlap(int shared, int compared, boolean exact) {
         return new Overlap(shared + other.shared, compared + other.compared, exact && other.exact);
     }
 
+    boolean isSome() {
+        return shared > 0;
+    }
+
     boolean isMost() {
         return 2 * shared > compared && (exact || shared >= LEAST_EVIDENCE);
     }

@@ -110,6 +110,13 @@ public record RowSample(
                         evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost());
     }
 
+    /** Of whole rows if both have them, or else of the rows that the same scans gave. */
+    Overlap overlap(RowSample other) {
+        return whole != null && other.whole != null
+                ? whole.overlap(other.whole)
+                : overlaps(scanned, other.scanned, 1).stream().reduce(Overlap.NONE, Overlap::plus);
+    }
+
     /** Whether the same scans were made of both, and their filters let no row through twice. */
     boolean selectsOtherRows(RowSample other) {
         return !scanned.isEmpty()

@@ -13,7 +13,7 @@ import reckon.plan.night.RowSample;
 import reckon.planner.Statistics;
 
 /**
- * A join in which a smaller source picks a few of a larger one's rows, as a quiet night's events do of the customers. It
+ * A join in which a smaller source picks some of a larger one's rows, as a quiet night's events do of the customers. It
  * is one only if the larger has few rows for each key, which a sample of stretches cannot show.
  *
  * @param by the smaller source
@@ -23,10 +23,11 @@ import reckon.planner.Statistics;
 public record Lookup(int by, List<String> keys, boolean likely) {
     public static Optional<Lookup> into(int source, Pipeline pipeline, Statistics statistics) {
         return joinsInto(source, pipeline)
-                .filter(sides -> 2
-                                * keysPerRow(sides.asking, statistics)
-                                * pipeline.sources().get(sides.by()).rows()
-                        <= pipeline.sources().get(source).rows())
+                .filter(sides -> sides.isManyToOne(statistics)
+                        || 2
+                                        * keysPerRow(sides.asking, statistics)
+                                        * pipeline.sources().get(sides.by()).rows()
+                                <= pipeline.sources().get(source).rows())
                 .findFirst()
                 .map(sides -> new Lookup(
                         sides.by(),
@@ -36,9 +37,14 @@ public record Lookup(int by, List<String> keys, boolean likely) {
 
     /** Whether another source asks it for the same key many times, and its own sample has no key twice. */
     public static boolean servesManyRows(int source, Pipeline pipeline, Statistics statistics) {
+        return joinsInto(source, pipeline).anyMatch(sides -> sides.isManyToOne(statistics));
+    }
+
+    /** Whether another source's rows are kept without a match in it, or have its keys more often than its own do. */
+    public static boolean isAskedOften(int source, Pipeline pipeline, Statistics statistics) {
         return joinsInto(source, pipeline)
-                .anyMatch(
-                        sides -> keysPerRow(sides.asking, statistics) < 1 && keysPerRow(sides.asked, statistics) == 1);
+                .anyMatch(sides ->
+                        sides.outer || keysPerRow(sides.asking, statistics) < keysPerRow(sides.asked, statistics));
     }
 
     private static Stream<Sides> joinsInto(int source, Pipeline pipeline) {
@@ -81,6 +87,10 @@ public record Lookup(int by, List<String> keys, boolean likely) {
     }
 
     private record Sides(List<JoinedFields.Field> asking, List<JoinedFields.Field> asked, boolean outer) {
+        boolean isManyToOne(Statistics statistics) {
+            return keysPerRow(asking, statistics) < 1 && keysPerRow(asked, statistics) == 1;
+        }
+
         int by() {
             return asking.getFirst().source();
         }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
@@ -32,18 +33,24 @@ public final class LeavesOutBilled {
     private final IntPredicate isInput;
     private final Map<String, Flow> steps = new HashMap<>();
     private final Set<Column> fromEarlier = new HashSet<>();
+    private final Balances balances;
     private Flow numbered = Flow.NONE;
 
-    private LeavesOutBilled(IntPredicate isEarlierTable, IntPredicate isInput) {
+    private LeavesOutBilled(IntPredicate isEarlierTable, IntPredicate isInput, Balances balances) {
+        this.balances = balances;
         this.isEarlierTable = isEarlierTable;
         this.isInput = isInput;
     }
 
     /** The predicates are of the indexes of sources. One that is neither has no bearing. */
     public static boolean in(Pipeline pipeline, IntPredicate isEarlierTable, IntPredicate isInput) {
-        LeavesOutBilled walk = new LeavesOutBilled(isEarlierTable, isInput);
+        if (IntStream.range(0, pipeline.sources().size()).noneMatch(isEarlierTable)) {
+            return false;
+        }
+        List<Pipeline.Step> kept = DropUnreadViews.keptSteps(pipeline);
+        LeavesOutBilled walk = new LeavesOutBilled(isEarlierTable, isInput, new Balances(kept));
         boolean thinsAnOutput = false;
-        for (Pipeline.Step step : DropUnreadViews.keptSteps(pipeline)) {
+        for (Pipeline.Step step : kept) {
             Flow flow = walk.visit(step.body());
             walk.steps.put(step.name(), flow);
             thinsAnOutput |= flow.thinned() && step.role() == Pipeline.Role.OUTPUT;
@@ -105,6 +112,12 @@ public final class LeavesOutBilled {
         boolean addsInput = value instanceof Expr.Call call
                 && call.function().equals("+")
                 && !fromEarlier.containsAll(value.reads());
-        return !addsInput && value.operands().stream().anyMatch(this::isEarlier);
+        return !addsInput
+                && value.operands().stream().anyMatch(this::isEarlier)
+                && !(value instanceof Expr.Compare test && balances.areTestedBy(test, this::mentionsEarlier));
+    }
+
+    private boolean mentionsEarlier(Expr value) {
+        return value.reads().stream().anyMatch(fromEarlier::contains);
     }
 }
