@@ -56,7 +56,34 @@ public sealed class ByteOutput permits PageOutput {
     }
 
     final void pack(long[] values, int from, int count, long base, Divisor divisor, int bits) {
-        reserve((long) count * bits / 8 + 2 * Long.BYTES);
+        int eights = bits <= Short.SIZE && divisor.value() == 1 ? count / 8 : 0;
+        reserve((long) count * bits / 8 + 3 * Long.BYTES);
+        packEights(values, from, eights, base, bits);
+        packSingly(values, from + 8 * eights, count - 8 * eights, base, divisor, bits);
+    }
+
+    /** Eight values fill whole bytes. */
+    private void packEights(long[] values, int from, int eights, long base, int bits) {
+        byte[] target = bytes;
+        int at = size;
+        for (int i = from; i < from + 8 * eights; i += 8) {
+            long low = four(values, i, base, bits);
+            long high = four(values, i + 4, base, bits);
+            Memory.putLong(target, at, low | (high << 1 << (4 * bits - 1)));
+            Memory.putLong(target, at + Long.BYTES, high >>> (Long.SIZE - 4 * bits));
+            at += bits;
+        }
+        size = at;
+    }
+
+    private static long four(long[] values, int at, long base, int bits) {
+        long packed = values[at + 3] - base;
+        packed = (packed << bits) + values[at + 2] - base;
+        packed = (packed << bits) + values[at + 1] - base;
+        return (packed << bits) + values[at] - base;
+    }
+
+    private void packSingly(long[] values, int from, int count, long base, Divisor divisor, int bits) {
         byte[] target = bytes;
         int at = size;
         long pending = 0;

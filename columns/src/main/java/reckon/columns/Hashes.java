@@ -25,10 +25,19 @@ public final class Hashes {
         long[] hashes = new long[canonical.rows()];
         Arrays.fill(hashes, SEED);
         for (Vector vector : canonical.vectors()) {
-            fold(hashes, summaries(vector, hashes.length), vector.nulls());
+            if (vector instanceof Dictionary coded && coded.size() <= hashes.length && coded.nulls() == null) {
+                foldWords(hashes, ofStrings(coded.words(), coded.size()), coded.codes());
+            } else {
+                fold(hashes, summaries(vector, hashes.length), vector.nulls());
+            }
         }
         finish(hashes);
         return hashes;
+    }
+
+    /** A column that hashes as this one does, and at less cost if it is hashed more than once. */
+    public static Vector summary(Vector canonical, int rows) {
+        return new Longs(summaries(canonical, rows), canonical.nulls());
     }
 
     /** The sum of the rows' hashes, which does not depend on their order or on how they are cut into batches. */
@@ -73,6 +82,12 @@ public final class Hashes {
             for (int i = 0; i < hashes.length; i++) {
                 hashes[i] = step(hashes[i], nulls[i] ? NULL : values[i]);
             }
+        }
+    }
+
+    private static void foldWords(long[] hashes, long[] words, int[] codes) {
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = step(hashes[i], words[codes[i]]);
         }
     }
 

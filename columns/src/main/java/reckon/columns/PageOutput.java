@@ -17,18 +17,32 @@ final class PageOutput extends ByteOutput {
         return page;
     }
 
-    /** Most text shows within a few dozen bytes that its alphabet is too large. */
+    /** Most text shows within a few dozen bytes that its alphabet is too large. The last page's is tried first. */
     void writeText(byte[] data, int from, int length) {
-        boolean packs = length >= 4 * Pages.MAX_ALPHABET && findAlphabet(data, from, from + length);
-        unsigned(packs ? letters : 0);
-        if (!packs) {
-            append(data, from, length);
+        if (length >= 4 * Pages.MAX_ALPHABET
+                && (writeLetters(data, from, length)
+                        || (findAlphabet(data, from, from + length) && writeLetters(data, from, length)))) {
             return;
         }
+        unsigned(0);
+        append(data, from, length);
+    }
+
+    /** Writes nothing and returns false unless the alphabet has all of the letters. */
+    private boolean writeLetters(byte[] data, int from, int length) {
+        if (letters == 0) {
+            return false;
+        }
+        int start = size;
+        unsigned(letters);
         append(alphabet, 0, letters);
         reserve(length / 2 + 1);
-        packLetters(data, from, length / 2);
+        if (!packLetters(data, from, length / 2)) {
+            size = start;
+            return false;
+        }
         append(data, from + length - length % 2, length % 2);
+        return true;
     }
 
     private boolean findAlphabet(byte[] data, int from, int to) {
@@ -36,6 +50,7 @@ final class PageOutput extends ByteOutput {
         letters = 0;
         for (int at = nextNewLetter(data, from, to); at < to; at = nextNewLetter(data, at, to)) {
             if (letters == Pages.MAX_ALPHABET) {
+                letters = 0;
                 return false;
             }
             alphabet[letters] = data[at];
@@ -52,14 +67,18 @@ final class PageOutput extends ByteOutput {
         return at;
     }
 
-    private void packLetters(byte[] data, int from, int pairs) {
+    private boolean packLetters(byte[] data, int from, int pairs) {
         byte[] target = bytes;
         byte[] codes = letterCodes;
         int start = size;
+        int unknown = 0;
         for (int i = 0; i < pairs; i++) {
-            target[start + i] = (byte) (codes[data[from + 2 * i] & 0xFF] << 4 | codes[data[from + 2 * i + 1] & 0xFF]);
+            int both = codes[data[from + 2 * i] & 0xFF] << 4 | codes[data[from + 2 * i + 1] & 0xFF];
+            unknown |= both;
+            target[start + i] = (byte) both;
         }
         size += pairs;
+        return unknown >= 0;
     }
 
     void writeFlags(boolean[] flags, int from, int count) {

@@ -2,7 +2,9 @@ package reckon.columns;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Concatenation.Piece;
+import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Longs;
 
 /** Orders the rows of a {@link BatchBuffer} by partition, with a counting sort. */
@@ -39,14 +41,64 @@ final class Scatter {
 
     /** Valid until the next call: all columns of numbers share one array, which stays in the cache. */
     Vector ordered(List<Piece> pieces) {
+        if (pieces.stream().allMatch(piece -> piece.vector() instanceof Bytes)) {
+            return strings(pieces);
+        }
         if (!(pieces.getFirst().vector() instanceof Longs)) {
             return Vectors.gather(Concatenation.of(pieces), origins, origins.length);
         }
         for (int i = 0; i < pieces.size(); i++) {
             move(((Longs) pieces.get(i).vector()).values(), destinations.get(i), numbers);
         }
-        boolean[] nulls = Concatenation.joinNulls(pieces, origins.length);
-        return new Longs(numbers, Vectors.gather(nulls, origins, origins.length));
+        return new Longs(numbers, nulls(pieces));
+    }
+
+    /** They are read in their order and written to each partition's, so that neither side waits for memory. */
+    private Bytes strings(List<Piece> pieces) {
+        int[] offsets = new int[origins.length + 1];
+        for (int i = 0; i < pieces.size(); i++) {
+            moveLengths(((Bytes) pieces.get(i).vector()).offsets(), destinations.get(i), offsets);
+        }
+        byte[] data = new byte[Vectors.arrayLength(addUp(offsets))];
+        for (int i = 0; i < pieces.size(); i++) {
+            moveStrings((Bytes) pieces.get(i).vector(), destinations.get(i), data, offsets);
+        }
+        return new Bytes(data, offsets, nulls(pieces));
+    }
+
+    private boolean @Nullable [] nulls(List<Piece> pieces) {
+        return Vectors.gather(Concatenation.joinNulls(pieces, origins.length), origins, origins.length);
+    }
+
+    private static void moveLengths(int[] offsets, int[] destinations, int[] target) {
+        for (int i = 0; i < destinations.length; i++) {
+            target[destinations[i] + 1] = offsets[i + 1] - offsets[i];
+        }
+    }
+
+    private static long addUp(int[] lengths) {
+        long sum = 0;
+        for (int i = 0; i < lengths.length; i++) {
+            sum += lengths[i];
+            lengths[i] = (int) sum;
+        }
+        return sum;
+    }
+
+    private static void moveStrings(Bytes source, int[] destinations, byte[] target, int[] targetOffsets) {
+        byte[] data = source.data();
+        int[] offsets = source.offsets();
+        for (int i = 0; i < destinations.length; i++) {
+            int from = offsets[i];
+            int length = offsets[i + 1] - from;
+            int to = targetOffsets[destinations[i]];
+            if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
+                Memory.putLong(target, to, Memory.getLong(data, from));
+                Memory.putLong(target, to + length - Long.BYTES, Memory.getLong(data, from + length - Long.BYTES));
+            } else {
+                System.arraycopy(data, from, target, to, length);
+            }
+        }
     }
 
     private void count(int[] partitions) {

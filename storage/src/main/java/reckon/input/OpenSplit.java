@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.columns.RowFilter;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.parquet.Workspace;
@@ -79,6 +80,11 @@ final class OpenSplit implements FileRows {
     @Override
     public Vector read(int column, int[] rows, int count) {
         return constantSql[column] == null ? stored.read(storedIndexes[column], rows, count) : constant(column, count);
+    }
+
+    @Override
+    public int select(int column, RowFilter filter, int[] selected) {
+        return constantSql[column] == null ? stored.select(storedIndexes[column], filter, selected) : -1;
     }
 
     @Override

@@ -2,6 +2,7 @@ package reckon.input;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -16,6 +17,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.Hashes;
+import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Source;
@@ -127,9 +129,12 @@ public final class RowSampler {
     }
 
     void add(Batch batch) {
-        scanned.add(Hashes.ofRows(new Batch(batch.rows(), Lists.map(sampled, batch::vector))));
-        single.forEach(
-                (index, values) -> values.add(Hashes.ofRows(new Batch(batch.rows(), List.of(batch.vector(index))))));
+        List<Vector> vectors = new ArrayList<>(batch.vectors());
+        single.forEach((index, values) -> {
+            vectors.set(index, Hashes.summary(batch.vector(index), batch.rows()));
+            values.add(Hashes.ofRows(new Batch(batch.rows(), List.of(vectors.get(index)))));
+        });
+        scanned.add(Hashes.ofRows(new Batch(batch.rows(), Lists.map(sampled, vectors::get))));
     }
 
     /** Where whole rows go, if they are asked for. */

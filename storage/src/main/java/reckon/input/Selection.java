@@ -84,8 +84,13 @@ final class Selection implements PieceTest {
             if (filter == fixedFilters) {
                 window.check(rows, count);
             }
+            RowFilter test = filters.get(filter);
+            int[] inputs = filterInputs.get(filter);
             int passed =
-                    filters.get(filter).select(read(window, filterInputs.get(filter), vectors, rows, count), passing);
+                    filter == 0 && inputs.length == 1 && test.isFixed() ? window.select(inputs[0], test, passing) : -1;
+            if (passed < 0) {
+                passed = test.select(read(window, inputs, vectors, rows, count), passing);
+            }
             if (passed == 0) {
                 return null;
             }

@@ -4,6 +4,7 @@ import static reckon.parquet.ByteCursor.intAt;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Memory;
 import reckon.columns.Vector;
 
 /** Text and blobs. They stay codes into the file's dictionary unless a batch also meets a page without one. */
@@ -13,13 +14,19 @@ final class ByteValues implements Values {
     /** Later steps work once for each word, so a dictionary with more words than the batch has rows is a loss. */
     private static final int ALWAYS_KEPT_WORDS = 256;
 
+    /** So many values are found at once, which bounds their list. */
+    private static final int STRIDE = 2048;
+    /** A wrong guess of a length costs as much as waiting for this many. */
+    private static final int VALUES_A_SURPRISE = 6;
+
     private final boolean text;
+    private final Workspace workspace;
     private Vector.Bytes words = new Vector.Bytes(NO_BYTES, new int[1], null);
     private int wordCount;
     private ByteCursor page = new ByteCursor(NO_BYTES, 0, 0);
     private int pageIndex;
-    /** Whether the page is as long as if all of its values had the expected length. */
-    private boolean sameLengths;
+    /** Of the values that were passed in this page, those whose length was not the expected one. */
+    private int surprises;
 
     private int capacity;
     private int[] codes = NONE;
@@ -31,8 +38,9 @@ final class ByteValues implements Values {
     private int[] offsets = NONE;
     private int expectedBytesAValue = 8;
 
-    ByteValues(boolean text) {
+    ByteValues(boolean text, Workspace workspace) {
         this.text = text;
+        this.workspace = workspace;
     }
 
     @Override
@@ -55,12 +63,17 @@ final class ByteValues implements Values {
     }
 
     @Override
+    public Vector words() {
+        return words;
+    }
+
+    @Override
     public void setPlain(ByteCursor values, int count) {
         page = values;
         pageIndex = 0;
         int bytes = values.end - values.position;
-        expectedBytesAValue = Math.max(0, bytes / Math.max(1, count) - Integer.BYTES);
-        sameLengths = bytes == (Integer.BYTES + expectedBytesAValue) * count;
+        expectedBytesAValue = Math.max(0, Math.round((float) bytes / Math.max(1, count)) - Integer.BYTES);
+        surprises = 0;
     }
 
     @Override
@@ -86,37 +99,67 @@ final class ByteValues implements Values {
     @Override
     public void addPlain(int[] indexes, int count) {
         spellCodes();
-        for (int i = 0; i < count; i++) {
-            passValues(indexes[i] - pageIndex);
-            int length = page.littleEndianInt();
-            append(page.bytes, page.take(length), length);
-            pageIndex = indexes[i] + 1;
+        int[] starts = workspace.codes(STRIDE + 1);
+        for (int done = 0; done < count; ) {
+            int first = pageIndex;
+            pageIndex = Math.min(first + STRIDE, indexes[count - 1] + 1);
+            int length = pageIndex - first;
+            int end = surprises * VALUES_A_SURPRISE <= first ? guess(starts, length) : follow(starts, length);
+            page.take(end < 0 ? -1 : end - page.position);
+            starts[length] = end;
+            done = appendFound(indexes, done, count, starts, first);
         }
         added = spelled;
     }
 
-    private void passValues(int count) {
+    /** Lists where the next values start, and returns where they end, or a negative number. */
+    private int follow(int[] starts, int count) {
         byte[] bytes = page.bytes;
         int position = page.position;
-        int passed = 0;
-        // While lengths repeat, as those of identifiers do, a value's place need not wait for the length before it.
-        int expected = expectedBytesAValue;
-        for (; sameLengths && passed < count && intAt(bytes, position) == expected; passed++) {
-            position += Integer.BYTES + expected;
-        }
         int signs = 0;
-        for (; passed < count; passed++) {
+        for (int i = 0; i < count; i++) {
+            starts[i] = position;
             int length = intAt(bytes, position);
             signs |= length;
             position += Integer.BYTES + length;
         }
-        page.take(signs < 0 ? -1 : position - page.position);
+        return signs < 0 ? -1 : position;
+    }
+
+    /** The same. While lengths repeat, as those of identifiers do, a value's place need not wait for the one before. */
+    private int guess(int[] starts, int count) {
+        byte[] bytes = page.bytes;
+        int position = page.position;
+        int expected = expectedBytesAValue;
+        int step = Integer.BYTES + expected;
+        for (int i = 0; i < count; i++) {
+            starts[i] = position;
+            int length = intAt(bytes, position);
+            position += step;
+            if (length != expected) {
+                if (length < 0) {
+                    return -1;
+                }
+                surprises++;
+                position += length - expected;
+            }
+        }
+        return position;
+    }
+
+    private int appendFound(int[] indexes, int from, int count, int[] starts, int first) {
+        int i = from;
+        for (; i < count && indexes[i] < pageIndex; i++) {
+            int start = starts[indexes[i] - first] + Integer.BYTES;
+            append(page.bytes, start, starts[indexes[i] - first + 1] - start);
+        }
+        return i;
     }
 
     private void spellCodes() {
         if (offsets.length == 0) {
             offsets = new int[capacity + 1];
-            data = new byte[(int) Math.min(4 << 20, (long) capacity * expectedBytesAValue)];
+            data = new byte[(int) Math.min(4 << 20, (long) capacity * expectedBytesAValue + Memory.SHORT_COPY_BYTES)];
         }
         int[] wordOffsets = words.offsets();
         while (spelled < added) {
@@ -127,10 +170,10 @@ final class ByteValues implements Values {
 
     private void append(byte[] bytes, int start, int length) {
         int used = offsets[spelled];
-        if (length > data.length - used) {
-            data = Arrays.copyOf(data, Workspace.affordable((long) used + length + used / 2));
+        if (length > data.length - used - Memory.SHORT_COPY_BYTES) {
+            data = Arrays.copyOf(data, Workspace.affordable((long) used + length + used / 2 + Memory.SHORT_COPY_BYTES));
         }
-        System.arraycopy(bytes, start, data, used, length);
+        Memory.append(bytes, start, data, used, length);
         offsets[++spelled] = used + length;
     }
 

@@ -2,7 +2,9 @@ package reckon.parquet;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.RowFilter;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
 import reckon.parquet.ParquetColumn.Stored;
@@ -21,6 +23,8 @@ public final class ColumnReader {
     private final Values values;
 
     private byte @Nullable [] dictionaryBuffer;
+    private int dictionarySize;
+    private @Nullable PassingCodes passing;
     private byte @Nullable [] pageBuffer;
     private long pageStartRow;
     private long pageEndRow;
@@ -39,7 +43,7 @@ public final class ColumnReader {
         this.workspace = workspace;
         pages = new PageReader(file, group.chunks().get(source.firstLeaf()), workspace);
         values = column.stored() == Stored.BYTES
-                ? new ByteValues(column.type().kind() == Type.Kind.VARCHAR)
+                ? new ByteValues(column.type().kind() == Type.Kind.VARCHAR, workspace)
                 : new FixedValues(column, workspace);
     }
 
@@ -54,11 +58,38 @@ public final class ColumnReader {
      * @param endRow lies beyond them, and no later call asks for a row before it
      */
     public Vector read(long firstRow, long endRow, int[] rows, int count) {
-        try {
-            Vector vector = gather(firstRow, rows, count);
-            if (vector instanceof Vector.Longs longs) {
-                calendar.rebase(leaf, longs.values());
+        return upTo(endRow, () -> rebased(gather(firstRow, rows, count)));
+    }
+
+    /**
+     * In place of {@link #read}: writes which of these rows pass a test of this column, counted from the first, and
+     * returns their count. It is -1 unless they are all codes into a small dictionary, and the reader is then spent.
+     */
+    public int select(long firstRow, long endRow, RowFilter filter, int[] selected) {
+        return upTo(endRow, () -> {
+            int count = 0;
+            for (long row = firstRow; row < endRow; row = pageEndRow) {
+                seek(row);
+                if (codes == null
+                        || presence != null
+                        || dictionaryBuffer == null
+                        || codes.bits() > PassingCodes.MOST_BITS) {
+                    return -1;
+                }
+                if (passing == null) {
+                    passing = new PassingCodes(rebased(values.words()), dictionarySize, filter);
+                }
+                int from = (int) (row - pageStartRow);
+                int to = (int) (Math.min(endRow, pageEndRow) - pageStartRow);
+                count = codes.select(from, to, (int) (pageStartRow - firstRow), passing, selected, count);
             }
+            return count;
+        });
+    }
+
+    private <T> T upTo(long endRow, Supplier<T> reading) {
+        try {
+            T result = reading.get();
             if (pageEndRow <= endRow) {
                 releasePage();
             }
@@ -66,12 +97,19 @@ public final class ColumnReader {
                 workspace.giveBack(dictionaryBuffer);
                 dictionaryBuffer = null;
             }
-            return vector;
+            return result;
         } catch (MalformedParquetException | IndexOutOfBoundsException | ArithmeticException e) {
             throw new MalformedParquetException("in column " + name + ", " + e.getMessage(), e);
         } catch (ReckonException e) {
             throw new ReckonException(e.kind(), "in column " + name + ", " + e.getMessage(), e);
         }
+    }
+
+    private Vector rebased(Vector vector) {
+        if (vector instanceof Vector.Longs longs) {
+            calendar.rebase(leaf, longs.values());
+        }
+        return vector;
     }
 
     private Vector gather(long firstRow, int[] rows, int count) {
@@ -135,6 +173,7 @@ public final class ColumnReader {
         }
         ByteCursor page = pages.body(header, column.width() > 0);
         dictionaryBuffer = page.bytes;
+        dictionarySize = header.values;
         values.setDictionary(page, header.values);
     }
 

@@ -6,6 +6,7 @@ import static reckon.parquet.ByteCursor.longAt;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector;
 import reckon.parquet.ParquetColumn.Flat;
@@ -46,6 +47,13 @@ final class FixedValues implements Values {
         words.take((long) size * width);
         dictionary = words.bytes;
         dictionarySize = size;
+    }
+
+    @Override
+    public Vector words() {
+        start(dictionarySize);
+        add(dictionary, 0, IntStream.range(0, dictionarySize).toArray(), dictionarySize);
+        return finish(dictionarySize, null);
     }
 
     @Override

@@ -46,7 +46,6 @@ final class Runs {
     private int unpack(int[] positions, int from, int count, int[] target, int offset) {
         byte[] bytes = input.bytes;
         long width = bits;
-        long mask = (1L << width) - 1;
         long origin = run * 8L - runStart * width;
         int end = runEnd;
         int i = from;
@@ -56,8 +55,7 @@ final class Runs {
             i += 4 * fours;
         }
         for (; i < count && positions[i] < end; i++) {
-            long bit = origin + positions[i] * width;
-            target[offset + i] = (int) ((ByteCursor.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+            target[offset + i] = codeAt(bytes, origin + positions[i] * width, width);
         }
         return i;
     }
@@ -83,6 +81,44 @@ final class Runs {
             target[offset + i] = run;
         }
         return i;
+    }
+
+    /**
+     * Appends the positions from {@code from} to {@code to} whose codes pass, each plus the shift, and returns the new
+     * count. Positions ascend from one call to the next.
+     */
+    int select(int from, int to, int shift, PassingCodes passing, int[] selected, int count) {
+        int total = count;
+        for (int at = from; at < to; ) {
+            while (at >= runEnd) {
+                nextRun();
+            }
+            int rows = Math.min(Long.SIZE, Math.min(to, runEnd) - at);
+            int place = at - runStart;
+            long flags;
+            if (!packed) {
+                flags = passing.passes(run) ? -1L >>> -rows : 0;
+            } else if (rows >= 8 && place % 8 == 0) {
+                flags = passing.test(input.bytes, run + place / 8 * bits, rows / 8, bits);
+                rows -= rows % 8;
+            } else {
+                flags = passing.passes(codeAt(input.bytes, run * 8L + (long) place * bits, bits)) ? 1 : 0;
+                rows = 1;
+            }
+            for (; flags != 0; flags &= flags - 1) {
+                selected[total++] = at + shift + Long.numberOfTrailingZeros(flags);
+            }
+            at += rows;
+        }
+        return total;
+    }
+
+    int bits() {
+        return bits;
+    }
+
+    private static int codeAt(byte[] bytes, long bit, long width) {
+        return (int) ((ByteCursor.longAt(bytes, (int) (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1));
     }
 
     /** For levels of one bit: whether the first {@code count} are all 1, as one run. It consumes nothing. */

@@ -16,6 +16,9 @@ final class Snappy extends ByteCursor {
     /** A fast step reads and writes up to this many bytes without looking at the ends. */
     private static final int MARGIN = 40;
 
+    /** Vectors take a page to its end only if its array has so many more bytes. */
+    static final int SPARE_BYTES = STRETCH_BYTES + 4 * BLOCK_BYTES;
+
     private static final int SHORTEST_PAUSE = 128;
     private static final int LONGEST_PAUSE = 64 << 10;
     private static final int MAX_FAST_BYTES = 16;
@@ -72,7 +75,7 @@ final class Snappy extends ByteCursor {
 
     /** Where long literals are many, most of each list would be made in vain, so the pauses between lists grow. */
     private void mostlyByMoves() {
-        SnappyMoves moves = new SnappyMoves(output, outputStart);
+        SnappyMoves moves = SnappyMoves.ofThisThread();
         int pause = SHORTEST_PAUSE;
         while (end - position >= 2 * BLOCK_BYTES) {
             if (SnappyMoves.canPass(bytes[position]) && oneStretch(moves)) {
@@ -88,10 +91,10 @@ final class Snappy extends ByteCursor {
     private boolean oneStretch(SnappyMoves moves) {
         int start = position;
         int length = Math.min(STRETCH_BYTES, ((end - start) / BLOCK_BYTES - 1) * BLOCK_BYTES);
-        if (!moves.list(bytes, start, length, written, outputEnd)) {
+        if (!moves.list(bytes, start, length, output, outputStart, written, outputEnd)) {
             return false;
         }
-        for (int tag = moves.move(0); ; tag = moves.move(tag + 1)) {
+        for (int tag = moves.move(output, 0); ; tag = moves.move(output, tag + 1)) {
             position = start + moves.place(tag);
             written = moves.target(tag);
             if (tag == moves.count()) {

@@ -44,10 +44,8 @@ final class SnappyMoves {
     /** Moves are worked out in pairs, so their lists have those of the even tags first, and the others from here on. */
     private static final int ODD = MOST_TAGS / 2;
 
-    private final byte[] output;
-    private final int outputStart;
-    /** Where the stretch is copied to, at the end of the output's array, so that a literal is a move as a copy is. */
-    private final int literals;
+    /** The lists are as large as a small page. */
+    private static final ThreadLocal<SnappyMoves> KEPT = ThreadLocal.withInitial(SnappyMoves::new);
 
     /** In the low byte. */
     private final short[] tags = new short[MOST_TAGS];
@@ -62,10 +60,10 @@ final class SnappyMoves {
     private final int[] targets = new int[MOST_TAGS];
     private int count;
 
-    SnappyMoves(byte[] output, int outputStart) {
-        this.output = output;
-        this.outputStart = outputStart;
-        literals = output.length - STRETCH_BYTES - 2 * BLOCK_BYTES;
+    private SnappyMoves() {}
+
+    static SnappyMoves ofThisThread() {
+        return KEPT.get();
     }
 
     /** Whether the list goes on rightly after such a tag. A long literal or a far copy ends it. */
@@ -74,9 +72,11 @@ final class SnappyMoves {
     }
 
     /** Lists the tags that start in a stretch. Returns false if any reaches outside the page, and none may be moved. */
-    boolean list(byte[] input, int start, int length, int written, int outputEnd) {
+    boolean list(byte[] input, int start, int length, byte[] output, int outputStart, int written, int outputEnd) {
+        // The stretch is copied to the end of the output's array, so that a literal is a move as a copy is.
+        int literals = output.length - length - 2 * BLOCK_BYTES;
         find(input, start, length);
-        if (!plan(written) || target(count) > Math.min(outputEnd, literals - MOVE_BYTES)) {
+        if (!plan(outputStart, written, literals + 1) || target(count) > Math.min(outputEnd, literals - MOVE_BYTES)) {
             return false;
         }
         System.arraycopy(input, start, output, literals, places[count]);
@@ -152,7 +152,7 @@ final class SnappyMoves {
     }
 
     /** Sums the tags' sizes, and marks the misfits. Returns false if a copy reaches before the page. */
-    private boolean plan(int written) {
+    private boolean plan(int outputStart, int written, int firstLiteral) {
         short[] tags = this.tags;
         short[] offsets = this.offsets;
         short[] places = this.places;
@@ -160,7 +160,6 @@ final class SnappyMoves {
         int[] sources = this.sources;
         int[] targets = this.targets;
         int count = this.count;
-        int firstLiteral = literals + 1;
         IntVector lane = IntVector.zero(INTS).addIndex(1);
         IntVector oneBack = lane.sub(1);
         IntVector twoBack = lane.sub(2);
@@ -214,12 +213,12 @@ final class SnappyMoves {
     }
 
     /** Makes the moves from one tag on. Returns the first that needs more than a move, or {@link #count}. */
-    int move(int from) {
+    int move(byte[] output, int from) {
         int end = firstMisfit(from);
         if ((from & 1) == 1 && from < end) {
             move(output, sources[slot(from)], target(from));
         }
-        movePairs((from + 1) >> 1, end >> 1);
+        movePairs(output, (from + 1) >> 1, end >> 1);
         if ((end & 1) == 1 && from < end) {
             move(output, sources[end >> 1], targets[end >> 1]);
         }
@@ -235,8 +234,7 @@ final class SnappyMoves {
         return bits == 0 ? count : vector * TAGS + Integer.numberOfTrailingZeros(bits);
     }
 
-    private void movePairs(int from, int to) {
-        byte[] output = this.output;
+    private void movePairs(byte[] output, int from, int to) {
         int[] sources = this.sources;
         int[] targets = this.targets;
         for (int pair = from; pair < to; pair++) {

@@ -17,7 +17,7 @@ public final class SnappyTrial {
     });
 
     /** A smaller page does not pay for the lists. */
-    private static final int LEAST_PAGE_BYTES = 16 << 10;
+    private static final int LEAST_PAGE_BYTES = 1 << 10;
 
     private SnappyTrial() {}
 

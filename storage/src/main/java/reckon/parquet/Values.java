@@ -8,6 +8,9 @@ sealed interface Values permits FixedValues, ByteValues {
     /** The page stays untouched until the column chunk ends. */
     void setDictionary(ByteCursor page, int size);
 
+    /** The dictionary's words, in the order of their codes. */
+    Vector words();
+
     /** The page holds {@code count} values in PLAIN encoding. */
     void setPlain(ByteCursor page, int count);
 
@@ -26,7 +29,11 @@ sealed interface Values permits FixedValues, ByteValues {
             signs |= codes[i] | (dictionarySize - 1 - codes[i]);
         }
         if (signs < 0) {
-            throw new MalformedParquetException("a code lies outside its dictionary");
+            throw outsideDictionary();
         }
+    }
+
+    static MalformedParquetException outsideDictionary() {
+        return new MalformedParquetException("a code lies outside its dictionary");
     }
 }

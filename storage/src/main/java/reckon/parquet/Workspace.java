@@ -56,7 +56,7 @@ public final class Workspace {
     }
 
     byte[] borrow(int bytes) {
-        int needed = bytes + ByteCursor.PADDING;
+        int needed = bytes + Math.max(ByteCursor.PADDING, Math.min(bytes, Snappy.SPARE_BYTES));
         for (var pages = idlePages.iterator(); pages.hasNext(); ) {
             byte[] page = pages.next();
             // A small dictionary would otherwise hold a large buffer for its whole row group.

@@ -2,6 +2,8 @@ package reckon.input.parquet;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.RowFilter;
 import reckon.columns.Vector;
 import reckon.input.FileRows;
 import reckon.input.OpenFile;
@@ -24,6 +26,7 @@ public final class ParquetRows implements FileRows {
     private final List<ParquetColumn> columns;
     private final Workspace workspace;
     private final List<ColumnReader> readers = new ArrayList<>();
+    private @Nullable ColumnReader tester;
     private long skippedRows;
     private int nextGroup;
     private long groupRows;
@@ -88,6 +91,21 @@ public final class ParquetRows implements FileRows {
         if (group < groups.size()) {
             file.expect(rangesOf(groups.get(group), columns));
         }
+    }
+
+    /** It has a reader of its own, so it is only tried on a column that is cheap to decompress twice. */
+    @Override
+    public int select(int column, RowFilter filter, int[] selected) {
+        RowGroup group = groups.get(nextGroup - 1);
+        if (firstRow == 0) {
+            boolean small = group.uncompressedBytes(columns.get(column)) <= groupRows;
+            tester = small ? new ColumnReader(file, group, columns.get(column), workspace) : null;
+        }
+        int count = tester == null ? -1 : tester.select(firstRow, endRow, filter, selected);
+        if (count < 0) {
+            tester = null;
+        }
+        return count;
     }
 
     @Override
