@@ -198,7 +198,6 @@ Keys with `*`, `[`, `=`, `/` or a leading dot, and six nights sent at once, bill
 
 - With one of the slower CSV options, DuckDB's reader takes a file's first line break for its line end, even inside quotes.
   If the two differ, the run fails and names the file.
-- A constant NaN loses its sign in the argument of a table function, since DuckDB's serialised plan does not have it.
 - The metering pipeline failed for memory on one large group of a `median` and of a sum of DOUBLE. Both are mended
   ([by rank](quantiles.md), [in parts](float-sums.md)), but that pipeline has not been run since.
 - A sum of doubles over a window's frame has other last bits in another plan: 8,204 of 23,763 running sums differed.
@@ -210,7 +209,7 @@ Keys with `*`, `[`, `=`, `/` or a leading dot, and six nights sent at once, bill
   1.5.1 takes about a second. The engine writes the same kind of join: 1 million against 125,000 rows, a fifth of them with a NULL, passed a
   deadline of 60 s. Without NULLs, as a whole `WHERE`, or as `EXISTS`, it took 0.2 s. A hash join for each pattern of NULLs would mend it.
 - A CSV file of text alone whose lines all end in a delimiter has no header unless `header = true` says so, as in stock DuckDB.
-- `typeof(NULL)` is `INTEGER`. A recursive CTE with `USING KEY` can be refused with DuckDB's own internal message.
+- A recursive CTE with `USING KEY` can be refused with DuckDB's own internal message.
 - `reckon reference` shared DuckDB 2.0's [fault in joins of arrays](#sweeps-beside-the-generator), and [now refuses them](published-types.md#left).
 - Two conditions of one `WHERE` over a comma join have no order, so one cannot guard a cast in the other.
 - Numbers are not followed through a statement that runs whole; such a run fails unless another table shows them.

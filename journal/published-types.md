@@ -30,7 +30,8 @@ back, casts it to the table's types, and compares a digest of the values' text. 
 text of every type for each of the three readers. pyarrow and Spark run only with `-Dreaders.python=PROGRAM`.
 
 As text, `1 month` and `30 days` differ, and either may stand for a group. One of the fuzzer's 200 seeds met that, so its
-judge now gives them one form before it calls a difference.
+judge lets the engine show the other form only if a second plan gives exactly the same, and if the engine equals DuckDB exactly on the
+same rows with `3 months` for `1 month` and `72 hours` for `24 hours`. With no allowance at all, seed 15 failed on a valid `DISTINCT`.
 
 ## Checks
 
@@ -62,10 +63,8 @@ as in `hour(TIMESTAMP '...')`, so a statement with a doubtful string is bound ag
 folding loses the sign of a NaN, and not only in table functions, as was thought; such a statement now runs whole.
 
 A second wrong guess: that guards in the statement were enough. Of 55 probes, 32 still dropped a word: casts in macros,
-implicit and nested casts inside an argument, table functions, and computed texts. `FoldedCasts` uses the fact that DuckDB
-cannot fold a cast that fails. It binds once with guards in the macros too, and keeps that plan only if a constant trips
-one, since a guard repeats its operand five times. It binds once more with each doubtful string spoilt, which leaves the
-implicit casts of them in the plan, with their types.
+implicit and nested casts inside an argument, table functions, and computed texts. Binding again with each doubtful string
+spoilt mended those, but could not see a text that no string holds. [Casts of our own](folded-casts.md) replaced that.
 
 The reference guards explicit casts to a plain date or time, and refuses doubtful constants. It is still DuckDB's in an
 implicit cast of a column, and inside a list or struct, where the engine fails and it does not.
@@ -87,5 +86,5 @@ A pipeline that publishes the plain number anywhere pays nothing.
   lets it pass: the only cure is to write all of such a table's columns without dictionaries.
 - The reference refuses a left join of fixed-size arrays. No setting keeps DuckDB off the faulty path.
 - `bitstring_agg` without bounds is refused. DuckDB takes them from file statistics, so no one result is right.
-- DuckDB sorts a MAP of intervals by months, days and time in turn, so that `25 hours` comes before `1 day`.
+- DuckDB sorts a MAP of intervals by months, days and time in turn, so that `25 hours` comes before `1 day`. Such a sort is refused.
 - A sum of DOUBLE over a window's frame can differ in its last bits between plans.

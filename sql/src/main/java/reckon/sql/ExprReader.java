@@ -131,6 +131,11 @@ record ExprReader(
             }
             return numbers.apply(operand(node, 1), operand(node, 2));
         }
+        if (function.equals("typeof")
+                && Nodes.text(Types.declared(Nodes.child(node, 0)), "id").equals("NULL")) {
+            // Our plans give a bare NULL the type INTEGER.
+            return text("\"NULL\"");
+        }
         Type result = Types.of(node);
         if (Clock.isRead(node)) {
             return context.clock().value(function).orElseGet(() -> age(operand(node, 0), result));

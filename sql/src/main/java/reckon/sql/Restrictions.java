@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Keeps a pipeline a function of its input, its variables and its admission. */
@@ -23,6 +24,9 @@ final class Restrictions {
     private static final Pattern ENVIRONMENT = Pattern.compile(
             "current_(connection_id|query|query_id|transaction_id)|txid_current|(next|curr|set)val|setseed|sleep_ms"
                     + "|alias|stats|vector_type|write_log");
+
+    private static final Pattern SORTING = Pattern.compile("(arg_?)?(min|max)(_by|_null|_nulls_last)?|least|greatest"
+            + "|median|quantile.*|(list|array)_((reverse_)?sort|grade_up|aggr(egate)?)|grade_up|aggregate");
 
     private Restrictions() {}
 
@@ -67,6 +71,10 @@ final class Restrictions {
                 throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
             }
             String function = Nodes.function(node);
+            if (sortedIn(node, function).anyMatch(Restrictions::hasIntervalInMap)) {
+                throw new Refusal("DuckDB sorts the intervals in a MAP wrongly, with 25 hours before 1 day;"
+                        + " sort by map_entries(...) of it instead");
+            }
             if (function.equals("bitstring_agg")
                     && node.path("children").size() == 1
                     && node.path("function_data").path("min").path("is_null").asBoolean(true)) {
@@ -79,6 +87,22 @@ final class Restrictions {
                 throw new Refusal(refused(function));
             }
         }
+    }
+
+    private static Stream<JsonNode> sortedIn(JsonNode node, String function) {
+        if (node.has("null_order")) {
+            return Stream.of(node.path("expression"));
+        }
+        return !function.isEmpty() && SORTING.matcher(function).matches()
+                ? node.path("children").valueStream()
+                : node.path("partitions").valueStream();
+    }
+
+    private static boolean hasIntervalInMap(JsonNode expression) {
+        return Nodes.all(Types.declared(expression)).stream()
+                .filter(type -> Nodes.text(type, "id").equals("MAP"))
+                .flatMap(map -> Nodes.all(map).stream())
+                .anyMatch(type -> Nodes.text(type, "id").equals("INTERVAL"));
     }
 
     /** An argument of read_parquet or read_csv is evaluated before any row exists. */

@@ -35,6 +35,8 @@ class RefusalTest {
             SELECT~getvariable('night')                                       | 3 | night is not set
             SELECT getvariable('d' + 'ay')                                    | 2 | plain name
             SELECT $day                                                       | 2 | no $ or ? parameters
+            FROM (SELECT MAP {1: INTERVAL 1 DAY} AS m) ORDER BY m             | 2 | intervals in a MAP
+            SELECT min(MAP {1: INTERVAL 1 DAY}) FROM v                        | 2 | intervals in a MAP
             SELECT ?                                                          | 2 | parameter
             FROM read_parquet('/data/x.parquet')                              | 2 | not under the run's input
             FROM read_csv(['a.csv', 'a/../../b.csv'])                         | 2 | not under the run's input

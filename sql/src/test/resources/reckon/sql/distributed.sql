@@ -35,6 +35,7 @@ CREATE VIEW j AS SELECT id, to_json(st) AS doc FROM l; CREATE TABLE t AS SELECT 
 SELECT MAP {1: 'one', 2: NULL}[a], map_contains(MAP {'k': {'n': [1]}}, 'k'), struct_values({'a': 1, 'b': 'x'}), struct_contains((3, 4), a), array_distance([1, 2]::FLOAT[2], [a, b]::FLOAT[2]) FROM l WHERE a + b > 0
 SELECT concat('550e8400-e29b-41d4-a716-446655440000'::UUID, ''), uuid_extract_version('f50e8400-e29b-41d4-a716-446655440000'::UUID), isinf('-inf'::FLOAT), abs('inf'::DOUBLE), '"value":NAN', year('infinity'::DATE), year('-infinity'::TIMESTAMP), year(DATE '0044-03-15 (BC)'), minute(TIME '12:34:00'), hour(TIMESTAMP_S '2020-01-01 05:00:00'), millisecond(TIMESTAMP_MS '1960-01-01 05:00:00.125'), nanosecond(TIMESTAMP_NS '2021-08-03 11:59:44.123456789'), epoch_us(TIMESTAMPTZ '2020-01-01 05:00:00.000001+02')
 SELECT typeof(a), random() BETWEEN 0 AND 1, uuid() IS NULL, version() <> '' FROM l
+SELECT typeof(NULL), typeof(CAST(NULL AS INTEGER)) FROM l
 
 -- Joins
 FROM l JOIN r ON a = x

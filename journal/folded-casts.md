@@ -1,0 +1,48 @@
+# Casts that DuckDB computes while it binds
+
+## The problem
+
+`CastWriter` guards every cast of text to a date, time or interval that is in a plan. DuckDB 2.0 computes the constant
+arguments of most functions while it binds, so `hour(([trim('2027-01-04 03:15:00 PM')]::TIMESTAMP[])[1])` arrived as
+`hour` of 03:15. Two rounds of patterns over the SQL had each left cases, since the text need not stand in any string.
+
+| Option | Evidence | Outcome |
+|---|---|---|
+| Switch the folding off | No setting does, and the arguments of table functions must be computed | Not possible |
+| Bind again with doubtful strings spoilt (`FoldedCasts`, as in 0.3.0) | Blind to `strftime(..., '%p')` and to concatenation | Removed |
+| Casts of our own in the binding database (`StrictCasts`) | Sees the value, however it was made | Chosen |
+| The same on workers, in place of the guards | A call into Java for each value | Not built |
+
+The cast asks an ordinary database for DuckDB's own conversion, then applies `WholeText`. A constant whose cast fails is
+not folded, so it stays in the plan and meets the usual guard: `TRY` gives NULL, and a branch that no row takes does no harm.
+
+The JDBC driver registers no casts and hides its connection, so `CastApi` reads the handle out of the driver's holder. That is
+safe only because the version is pinned; any test that binds fails if the layout moves. The driver's newer sources use the second
+C API, and a first version built on that crashed at once: this release holds a connection of the first.
+
+## What goes past it
+
+The wrong guess was that a registered cast replaces any other. DuckDB keeps the first for a pair of types, and ICU registers those to
+TIMESTAMPTZ and TIMETZ at the start. They drop a century, and a word after a TIMETZ's offset. JSON and VARIANT convert their texts without
+asking the registered casts at all. For a statement that mentions either, `HiddenCasts` binds a copy without zones, or with each conversion
+going by way of text, and refuses if a cast of ours then meets a partial text. This part still rests on editing SQL: if the copy does
+not bind, only the constants before its error have been seen. No such statement is known.
+
+Probing and reading also found faults on columns:
+
+- `from_json` with a structure such as `"STRUCT(a TIMESTAMP)"` dropped words. A pattern had turned the structure's times into text;
+  the structure is now written from the type.
+- The check for statements that run whole had three gaps: `from_json`, a cast out of VARIANT or ENUM, and an implicit cast
+  whose operand had a guard somewhere inside. Each is now refused.
+
+## Cost
+
+Binding the settlement job, with its sources pinned: three pairs of processes side by side at a load of 24, the last 80 of 120 binds.
+
+| Version | Fastest, ms | Median, ms | First bind, with pinning, ms |
+|---|---|---|---|
+| 0.3.0 | 71, 72, 74 | 106, 119, 107 | 1,216, 1,444, 1,172 |
+| With these casts | 70, 73, 78 | 102, 115, 109 | 1,285, 1,512, 1,272 |
+
+The second row also no longer binds statements with `row_number` twice; the two changes were not timed apart. A process's first bind
+opens a second database and links the callback.
