@@ -50,6 +50,9 @@ public final class Batches {
 
     /** The columns at these positions. */
     public static Batch pick(Batch batch, int[] columns) {
+        if (batch.vectors() instanceof Deferred deferred) {
+            return new Batch(batch.rows(), deferred.pick(columns));
+        }
         Vector[] vectors = new Vector[columns.length];
         for (int i = 0; i < columns.length; i++) {
             vectors[i] = batch.vector(columns[i]);
@@ -59,6 +62,9 @@ public final class Batches {
 
     /** The batch's columns, then more. */
     public static Batch extend(Batch batch, List<Vector> more) {
+        if (batch.vectors() instanceof Deferred deferred) {
+            return new Batch(batch.rows(), deferred.extend(new Batch(batch.rows(), more)));
+        }
         List<Vector> vectors = new ArrayList<>(batch.vectors());
         vectors.addAll(more);
         return new Batch(batch.rows(), vectors);
@@ -119,6 +125,8 @@ public final class Batches {
                     Batch batch = input.next();
                     if (batch == null) {
                         ended = true;
+                    } else if (batch.rows() >= minimumRows && buffer.rows() == 0) {
+                        return batch;
                     } else {
                         buffer.add(batch);
                     }

@@ -2,6 +2,7 @@ package reckon.columns;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Vector.Bytes;
 import reckon.columns.Vector.Dictionary;
@@ -15,7 +16,11 @@ final class PageReader {
     private final byte[] page;
     private int at;
 
-    PageReader(byte[] page) {
+    /** The rows {@code positions[from]} to {@code positions[to - 1]}, counted so that the page begins with {@code firstRow}. */
+    record Chosen(int[] positions, int from, int to, int firstRow) {}
+
+    PageReader(byte[] page, int at) {
+        this.at = at;
         this.page = page;
     }
 
@@ -24,25 +29,125 @@ final class PageReader {
         return new Batch(rows, readAll(rows));
     }
 
-    Batch read(int[] positions) {
-        int rows = readRows();
-        Vector[] vectors = new Vector[readCount()];
-        boolean[] wanted = new boolean[vectors.length];
-        for (int position : positions) {
-            wanted[position] = true;
+    /** After {@link #readRows}: where each column begins, and then where the last one ends. */
+    int[] findColumns(int rows) {
+        int[] starts = new int[readCount() + 1];
+        starts[0] = at;
+        for (int i = 1; i < starts.length; i++) {
+            skipVector(rows);
+            starts[i] = at;
         }
-        for (int i = 0; i < vectors.length; i++) {
-            if (!wanted[i] && page[at] == Pages.LONGS) {
-                at++;
-                skipNumbers(rows);
-            } else {
-                vectors[i] = readVector(rows);
-            }
-        }
-        return Batches.pick(new Batch(rows, Arrays.asList(vectors)), positions);
+        return starts;
     }
 
-    private int readRows() {
+    private void skipVector(int rows) {
+        int form = page[at] & ~Pages.HAS_NULLS;
+        if (form != Pages.LONGS && form != Pages.BYTES && form != Pages.DICTIONARY) {
+            var _ = readVector(rows);
+            return;
+        }
+        int present = rows;
+        if ((readCount() & Pages.HAS_NULLS) != 0) {
+            for (int end = at + (rows + 7) / 8; at < end; at++) {
+                present -= Integer.bitCount(page[at] & 0xFF);
+            }
+        }
+        if (form != Pages.BYTES) {
+            skipNumbers(form == Pages.LONGS ? present : rows);
+        }
+        if (form != Pages.LONGS) {
+            int count = form == Pages.BYTES ? rows : readCount();
+            int length = readOffsets(count)[count];
+            int letters = readCount();
+            at += letters == 0 ? length : letters + length / 2 + length % 2;
+        }
+    }
+
+    /** Reads a vector of numbers into the array from {@code first} on, and returns its NULLs. */
+    boolean @Nullable [] readLongs(long[] values, int first, int rows) {
+        boolean[] nulls = (readCount() & Pages.HAS_NULLS) == 0 ? null : readFlags(rows);
+        readPresent(values, first, rows, nulls);
+        return nulls;
+    }
+
+    /**
+     * Reads some rows of a vector of numbers, each to its own place among the positions.
+     *
+     * @param nulls is written only if the page has any, and must then exist
+     */
+    void readChosenLongs(int rows, Chosen chosen, long[] values, boolean @Nullable [] nulls) {
+        if ((readCount() & Pages.HAS_NULLS) == 0) {
+            readChosenNumbers(chosen, values);
+            return;
+        }
+        boolean[] missing = Objects.requireNonNull(nulls);
+        int[] places = new int[chosen.to() - chosen.from()];
+        placeAmongPresent(rows, chosen, places, missing);
+        long[] present = new long[places.length];
+        readChosenNumbers(new Chosen(places, 0, places.length, 0), present);
+        for (int i = 0; i < present.length; i++) {
+            values[chosen.from() + i] = present[i] & (missing[chosen.from() + i] ? 0 : -1);
+        }
+    }
+
+    /** Reads the flags. A NULL gets place 0, which can be read even where no value is present, as then no bit is. */
+    private void placeAmongPresent(int rows, Chosen chosen, int[] places, boolean[] nulls) {
+        int[] nullsBefore = new int[Math.ceilDiv(rows, Long.SIZE)];
+        for (int word = 1; word < nullsBefore.length; word++) {
+            nullsBefore[word] =
+                    nullsBefore[word - 1] + Long.bitCount(Memory.getLong(page, at + (word - 1) * Long.BYTES));
+        }
+        for (int i = 0; i < places.length; i++) {
+            int row = chosen.positions()[chosen.from() + i] - chosen.firstRow();
+            long upToRow = Memory.getLong(page, at + (row >>> 6) * Long.BYTES) << ~row;
+            nulls[chosen.from() + i] = upToRow < 0;
+            places[i] = (row - nullsBefore[row >>> 6] - Long.bitCount(upToRow)) & ~(int) (upToRow >> 63);
+        }
+        at += (rows + 7) / 8;
+    }
+
+    private void readChosenNumbers(Chosen chosen, long[] values) {
+        int bits = readCount();
+        long base = readSigned();
+        if (bits == 0) {
+            Arrays.fill(values, chosen.from(), chosen.to(), base);
+            return;
+        }
+        long divisor = readUnsigned();
+        byte[] source = page;
+        int[] positions = chosen.positions();
+        long mask = -1L >>> (Long.SIZE - bits);
+        long firstBit = at * 8L - (long) chosen.firstRow() * bits;
+        for (int i = chosen.from(), to = chosen.to(); i < to; i++) {
+            values[i] = base + divisor * (bitsAt(source, firstBit + (long) positions[i] * bits) & mask);
+        }
+    }
+
+    /** Some rows of a vector of plain strings without NULLs. */
+    Bytes readChosenStrings(int rows, Chosen chosen) {
+        at++;
+        int[] all = readOffsets(rows);
+        int letters = readCount();
+        int[] offsets = new int[chosen.to() - chosen.from() + 1];
+        int[] starts = new int[offsets.length - 1];
+        for (int i = 0; i < starts.length; i++) {
+            int row = chosen.positions()[chosen.from() + i] - chosen.firstRow();
+            starts[i] = all[row];
+            offsets[i + 1] = offsets[i] + all[row + 1] - all[row];
+        }
+        byte[] data = new byte[offsets[starts.length] + Memory.SHORT_COPY_BYTES];
+        for (int i = 0; i < starts.length; i++) {
+            int length = offsets[i + 1] - offsets[i];
+            if (letters == 0) {
+                Memory.append(page, at + starts[i], data, offsets[i], length);
+            } else {
+                unpackLetters(letters, all[rows], starts[i], length, data, offsets[i]);
+            }
+        }
+        return new Bytes(data, offsets, null);
+    }
+
+    int readRows() {
         int version = readCount();
         if (version != Pages.VERSION) {
             throw new IllegalArgumentException("A page has version " + version + ", not " + Pages.VERSION);
@@ -67,7 +172,7 @@ final class PageReader {
         return Arrays.asList(vectors);
     }
 
-    private Vector readVector(int rows) {
+    Vector readVector(int rows) {
         int head = readCount();
         boolean[] nulls = (head & Pages.HAS_NULLS) == 0 ? null : readFlags(rows);
         return switch (head & ~Pages.HAS_NULLS) {
@@ -99,26 +204,30 @@ final class PageReader {
 
     private long[] readPresent(int rows, boolean @Nullable [] nulls) {
         long[] values = new long[rows];
+        readPresent(values, 0, rows, nulls);
+        return values;
+    }
+
+    private void readPresent(long[] values, int first, int rows, boolean @Nullable [] nulls) {
         if (nulls == null) {
-            readNumbers(values, rows);
-            return values;
+            readNumbers(values, first, rows);
+            return;
         }
         int present = 0;
         for (boolean isNull : nulls) {
             present += isNull ? 0 : 1;
         }
-        readNumbers(values, present);
-        spread(values, present, nulls);
-        return values;
+        readNumbers(values, first, present);
+        spread(values, first, present, nulls);
     }
 
     /** Moves values from the front to their rows, last first. Masks avoid a branch that the NULLs would defeat. */
-    private static void spread(long[] values, int present, boolean[] nulls) {
+    private static void spread(long[] values, int first, int present, boolean[] nulls) {
         int source = present;
-        for (int row = values.length - 1; row >= source; row--) {
+        for (int row = nulls.length - 1; row >= source; row--) {
             int isPresent = nulls[row] ? 0 : 1;
             source -= isPresent;
-            values[row] = values[source] & -isPresent;
+            values[first + row] = values[first + source] & -isPresent;
         }
     }
 
@@ -130,25 +239,31 @@ final class PageReader {
             at += length;
             return new Bytes(Arrays.copyOfRange(page, at - length, at), offsets, nulls);
         }
-        byte[] alphabet = Arrays.copyOfRange(page, at, at + Pages.MAX_ALPHABET);
-        at += letters;
-        return new Bytes(unpackLetters(alphabet, length), offsets, nulls);
+        byte[] data = new byte[length];
+        unpackLetters(letters, length, 0, length, data, 0);
+        at += letters + length / 2 + length % 2;
+        return new Bytes(data, offsets, nulls);
     }
 
-    /** An odd last byte stands for itself. */
-    private byte[] unpackLetters(byte[] alphabet, int length) {
-        byte[] data = new byte[length];
+    /** Some of {@code all} bytes, whose alphabet stands here and whose halves follow it. An odd last byte stands for itself. */
+    private void unpackLetters(int letters, int all, int from, int length, byte[] target, int to) {
         byte[] source = page;
-        int start = at;
-        for (int i = 0; i < length / 2; i++) {
-            data[2 * i] = alphabet[source[start + i] >> 4 & 15];
-            data[2 * i + 1] = alphabet[source[start + i] & 15];
+        int alphabet = at;
+        int halves = at + letters;
+        int end = Math.min(from + length, all & -2);
+        int i = from;
+        if (i % 2 == 1 && i < end) {
+            target[to] = source[alphabet + (source[halves + i++ / 2] & 15)];
         }
-        at += length / 2;
-        if (length % 2 == 1) {
-            data[length - 1] = page[at++];
+        for (; i + 1 < end; i += 2) {
+            int pair = source[halves + (i >>> 1)];
+            target[to + i - from] = source[alphabet + (pair >> 4 & 15)];
+            target[to + i - from + 1] = source[alphabet + (pair & 15)];
         }
-        return data;
+        if (i < from + length) {
+            int pair = source[halves + i / 2];
+            target[to + i - from] = i < end ? source[alphabet + (pair >> 4 & 15)] : (byte) pair;
+        }
     }
 
     private int[] readOffsets(int count) {
@@ -161,7 +276,7 @@ final class PageReader {
 
     private int[] readInts(int count, int leadingZeros) {
         long[] numbers = new long[count];
-        readNumbers(numbers, count);
+        readNumbers(numbers, 0, count);
         int[] ints = new int[leadingZeros + count];
         for (int i = 0; i < count; i++) {
             ints[leadingZeros + i] = (int) numbers[i];
@@ -169,26 +284,34 @@ final class PageReader {
         return ints;
     }
 
-    private void readNumbers(long[] values, int count) {
+    private void readNumbers(long[] values, int first, int count) {
         int bits = readCount();
-        long folded = readUnsigned();
-        long base = folded >>> 1 ^ -(folded & 1);
+        long base = readSigned();
         if (bits == 0) {
-            Arrays.fill(values, 0, count, base);
+            Arrays.fill(values, first, first + count, base);
         } else {
-            unpack(values, count, base, readUnsigned(), bits);
+            unpack(values, first, first + count, base, readUnsigned(), bits);
         }
     }
 
-    private void unpack(long[] values, int count, long base, long divisor, int bits) {
+    private void unpack(long[] values, int from, int to, long base, long divisor, int bits) {
         byte[] source = page;
         long mask = -1L >>> (Long.SIZE - bits);
         long bit = at * 8L;
-        for (int i = 0; i < count; i++) {
-            values[i] = base + divisor * (Memory.getLong(source, (int) (bit >>> 3)) >>> (bit & 7) & mask);
+        for (int i = from; i < to; i++) {
+            values[i] = base + divisor * (bitsAt(source, bit) & mask);
             bit += bits;
         }
         at = (int) ((bit + 7) >>> 3);
+    }
+
+    private static long bitsAt(byte[] source, long bit) {
+        return Memory.getLong(source, (int) (bit >>> 3)) >>> (bit & 7);
+    }
+
+    private long readSigned() {
+        long folded = readUnsigned();
+        return folded >>> 1 ^ -(folded & 1);
     }
 
     private int readCount() {

@@ -1,5 +1,7 @@
 package reckon.columns;
 
+import java.util.Iterator;
+
 /**
  * The form in which rows cross the wire. A page describes itself, and has no checksum: the exchange adds one.
  *
@@ -38,12 +40,12 @@ public final class Pages {
         return writer.page(0);
     }
 
-    /** The columns at these positions. */
-    public static Batch decode(byte[] page, int[] positions) {
-        return new PageReader(page).read(positions);
+    /** The columns at these positions, in {@link Deferred} batches. Small pages are joined until they have so many rows. */
+    public static BatchStream decode(Iterator<byte[]> pages, int[] positions, int minimumRows) {
+        return () -> PageRun.next(pages, positions, minimumRows);
     }
 
     public static Batch decode(byte[] page) {
-        return new PageReader(page).read();
+        return new PageReader(page, 0).read();
     }
 }

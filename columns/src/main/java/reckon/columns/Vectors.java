@@ -83,7 +83,7 @@ public final class Vectors {
         return result;
     }
 
-    private static int[] gather(int[] values, int[] positions, int count) {
+    static int[] gather(int[] values, int[] positions, int count) {
         int[] result = new int[count];
         for (int i = 0; i < count; i++) {
             result[i] = values[positions[i]];
@@ -96,12 +96,20 @@ public final class Vectors {
             return null;
         }
         boolean[] result = new boolean[count];
-        boolean any = false;
         for (int i = 0; i < count; i++) {
             result[i] = nulls[positions[i]];
-            any |= result[i];
         }
-        return any ? result : null;
+        return nullsIfAny(result);
+    }
+
+    /** Operators have quicker loops for a vector that is known to have no NULL. */
+    static boolean @Nullable [] nullsIfAny(boolean @Nullable [] nulls) {
+        for (int i = 0; nulls != null && i < nulls.length; i++) {
+            if (nulls[i]) {
+                return nulls;
+            }
+        }
+        return null;
     }
 
     /** Takes nothing for the NULL rows, whose positions may be codes of words that are not empty. */
@@ -250,7 +258,11 @@ public final class Vectors {
 
     /** The same values, without a dictionary that is larger than they are: it would stay in memory with them. */
     static Vector trim(Vector vector, int rows) {
-        return vector instanceof Dictionary v && v.size() > Math.max(rows, 256) ? plain(v, rows) : vector;
+        return hasLargeDictionary(vector, rows) ? plain(vector, rows) : vector;
+    }
+
+    static boolean hasLargeDictionary(Vector vector, int rows) {
+        return vector instanceof Dictionary v && v.size() > Math.max(rows, 256);
     }
 
     /** The memory that the first rows take, with all of their dictionary. */

@@ -2,179 +2,147 @@ package reckon.operators;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
-import reckon.columns.Batches;
-import reckon.columns.HashSlots;
+import reckon.columns.Canonical;
+import reckon.columns.Deferred;
 import reckon.columns.Hashes;
-import reckon.columns.Vector;
-import reckon.plan.ReckonException;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 
 /**
- * Keeps the first row of each key. Rows stay in the batches in which they came, and a hash table names each key's best
- * so far. A row with a new key is never compared or copied; the order and the ties are read only when two rows meet.
+ * Keeps the first row of each key. Most keys usually have one row, so it holds the rows as they came, with a hash of each
+ * key, and reads no other column. At the end a row whose hash is alone has won, and only the rest go to {@link BestRows}. Once
+ * many keys are seen to repeat, all rows go there, which drops the losers as they come.
  */
 public final class Dedup implements BlockingOperator {
-    /** The table names a row by its chunk, above this many bits for its place in the chunk. */
-    private static final int ROW_BITS = 15;
+    private static final int MIN_CHUNK_ROWS = 1024;
+    private static final long MIN_CHUNK_BYTES = 1 << 20;
 
-    private static final int MAX_CHUNK_ROWS = 1 << ROW_BITS;
-    private static final int MAX_CHUNKS = 1 << (Integer.SIZE - 1 - ROW_BITS);
-    private static final int MIN_CHUNK_ROWS = 2048;
-    private static final int MIN_CHUNK_BYTES = 1 << 20;
+    /** It looks at the share of repeated keys when it holds this much, and then each time that has grown fourfold. */
+    private static final long FIRST_LOOK_BYTES = 1 << 20;
 
-    /** Losers are dropped once they outnumber the winners and take this much. */
-    private static final long MIN_GARBAGE_BYTES = 1 << 20;
+    private static final double MOST_REPEATED = 0.3;
 
-    private record Chunk(Batch rows, Vector[] keys, boolean[] lost) {
-        Batch winners() {
-            int[] positions = new int[lost.length];
-            int count = 0;
-            for (int row = 0; row < lost.length; row++) {
-                positions[count] = row;
-                count += lost[row] ? 0 : 1;
-            }
-            return Batches.keep(rows, positions, count);
-        }
+    /** The hash, the filters, and a table of twice as many slots as rows, in case that all keys repeat. */
+    private static final int BYTES_PER_ROW = Integer.BYTES + Repeats.BYTES_PER_ROW + 2 * Long.BYTES;
 
-        Batch marked() {
-            long[] wins = new long[lost.length];
-            for (int row = 0; row < lost.length; row++) {
-                wins[row] = lost[row] ? 0 : 1;
-            }
-            return Batches.extend(rows, List.of(new Vector.Longs(wins, null)));
-        }
-    }
+    private record Chunk(Batch rows, int[] hashes) {}
 
-    private final Ordering ordering;
-    private final int keyCount;
+    private final Rel.Dedup rel;
+    private final Canonical keys;
     private final BatchBuffer pending = new BatchBuffer();
     private final List<Chunk> chunks = new ArrayList<>();
-    private HashSlots slots = new HashSlots();
-    private long heldRows;
+    private @Nullable BestRows best;
     private long heldBytes;
-    private long losers;
+    private long nextLookBytes = FIRST_LOOK_BYTES;
 
     public Dedup(Rel.Dedup rel) {
-        ordering = Ordering.of(rel.keys(), rel.orderBy(), rel.ties(), rel.columns());
-        keyCount = rel.keys().size();
+        this.rel = rel;
+        this.keys = new Canonical(rel.keys(), rel.columns());
     }
 
     @Override
     public void add(Batch batch) {
-        hold(batch);
-        if (losers * 2 > heldRows && heldBytes / 2 > MIN_GARBAGE_BYTES) {
-            BatchStream winners = finish();
-            for (Batch kept = winners.next(); kept != null; kept = winners.next()) {
-                hold(kept);
+        if (best != null) {
+            best.add(batch);
+        } else if (batch.rows() >= MIN_CHUNK_ROWS && Deferred.staysUnmade(batch)) {
+            hold(batch);
+        } else {
+            pending.add(batch);
+            if (pending.rows() >= MIN_CHUNK_ROWS || pending.bytes() >= MIN_CHUNK_BYTES) {
+                holdPending();
             }
+        }
+        if (heldBytes >= nextLookBytes) {
+            look();
         }
     }
 
-    /** The table counts three times, since a large one may have to double while it is still held. */
+    private void holdPending() {
+        if (pending.rows() > 0) {
+            hold(pending.take());
+        }
+    }
+
+    private void hold(Batch batch) {
+        long[] full = Hashes.ofRows(keys.of(batch));
+        int[] hashes = new int[full.length];
+        for (int row = 0; row < full.length; row++) {
+            hashes[row] = (int) full[row];
+        }
+        chunks.add(new Chunk(Deferred.toHold(batch), hashes));
+        heldBytes +=
+                Math.max(Deferred.heldBytes(batch), Deferred.madeBytes(batch)) + (long) BYTES_PER_ROW * full.length;
+    }
+
+    private void look() {
+        nextLookBytes = 4 * heldBytes;
+        Repeats repeats = new Repeats(Lists.map(chunks, Chunk::hashes));
+        int[] last = chunks.getLast().hashes();
+        if (repeats.split(last, new int[last.length], new int[last.length]) > MOST_REPEATED * last.length) {
+            BestRows all = new BestRows(rel);
+            for (Queue<Chunk> left = takeChunks(); !left.isEmpty(); ) {
+                all.add(left.remove().rows());
+            }
+            best = all;
+        }
+    }
+
+    private Queue<Chunk> takeChunks() {
+        holdPending();
+        Queue<Chunk> all = new ArrayDeque<>(chunks);
+        chunks.clear();
+        heldBytes = 0;
+        return all;
+    }
+
     @Override
     public long neededBytes() {
-        return heldBytes + pending.bytes() + 3 * slots.sizeInBytes();
+        return best != null ? best.neededBytes() : heldBytes + pending.bytes();
     }
 
     @Override
     public BatchStream finish() {
-        return Batches.coalesce(takeChunks(Chunk::winners), MIN_CHUNK_ROWS / 2);
+        if (best != null) {
+            return best.finish();
+        }
+        Queue<Chunk> left = takeChunks();
+        Repeats repeats = new Repeats(left.stream().map(Chunk::hashes).toList());
+        BestRows contested = new BestRows(rel);
+        return new BatchStream() {
+            private @Nullable BatchStream winners;
+
+            @Override
+            public @Nullable Batch next() {
+                while (!left.isEmpty()) {
+                    Batch alone = separate(left.remove(), repeats, contested);
+                    if (alone.rows() > 0) {
+                        return alone;
+                    }
+                }
+                winners = winners == null ? contested.finish() : winners;
+                return winners.next();
+            }
+        };
     }
 
-    /**
-     * In place of {@link #finish}, for a reader that filters anyway and so need copy only once: rows that include the
-     * winners, with one more column, a BOOLEAN that is true for those.
-     */
-    public BatchStream finishMarked() {
-        return takeChunks(Chunk::marked);
-    }
-
-    private BatchStream takeChunks(Function<Chunk, Batch> rowsOf) {
-        absorbPending();
-        Queue<Chunk> left = new ArrayDeque<>(chunks);
-        chunks.clear();
-        slots = new HashSlots();
-        heldRows = 0;
-        heldBytes = 0;
-        losers = 0;
-        return () -> left.isEmpty() ? null : rowsOf.apply(left.remove());
+    /** Returns the rows that have no rival. */
+    private static Batch separate(Chunk chunk, Repeats repeats, BestRows contested) {
+        int rows = chunk.rows().rows();
+        int[] repeated = new int[rows];
+        int[] single = new int[rows];
+        int count = repeats.split(chunk.hashes(), repeated, single);
+        contested.add(Deferred.select(chunk.rows(), repeated, count));
+        return Deferred.select(chunk.rows(), single, rows - count);
     }
 
     @Override
     public BatchStream giveUp() {
         return finish();
-    }
-
-    private void hold(Batch batch) {
-        pending.add(batch);
-        if (pending.rows() >= MIN_CHUNK_ROWS || pending.bytes() >= MIN_CHUNK_BYTES) {
-            absorbPending();
-        }
-    }
-
-    private void absorbPending() {
-        if (pending.rows() == 0) {
-            return;
-        }
-        Batch batch = pending.take();
-        heldBytes += Batches.sizeInBytes(batch) + batch.rows();
-        for (int from = 0; from < batch.rows(); from += MAX_CHUNK_ROWS) {
-            absorb(Batches.slice(batch, from, Math.min(MAX_CHUNK_ROWS, batch.rows() - from)));
-        }
-    }
-
-    private void absorb(Batch batch) {
-        if (chunks.size() == MAX_CHUNKS) {
-            throw new ReckonException(ReckonException.Kind.MEMORY, "One task cannot hold " + heldRows + " rows");
-        }
-        Chunk chunk = new Chunk(batch, ordering.keysOf(batch), new boolean[batch.rows()]);
-        int firstName = chunks.size() << ROW_BITS;
-        chunks.add(chunk);
-        heldRows += batch.rows();
-        slots.reserve(heldRows - losers);
-        long[] hashes = Hashes.ofRows(
-                new Batch(batch.rows(), Arrays.asList(chunk.keys()).subList(0, keyCount)));
-        for (int from = 0; from < hashes.length; from += HashSlots.PREFETCHED_ROWS) {
-            insert(chunk, firstName, hashes, from, Math.min(hashes.length, from + HashSlots.PREFETCHED_ROWS));
-        }
-    }
-
-    private void insert(Chunk chunk, int firstName, long[] hashes, int from, int to) {
-        HashSlots table = slots;
-        table.prefetch(hashes, from, to);
-        for (int row = from; row < to; row++) {
-            int slot = table.find(hashes[row]);
-            if (table.get(slot) == HashSlots.FREE) {
-                table.set(slot, hashes[row], firstName + row);
-            } else {
-                challenge(chunk, row, firstName + row, hashes[row], slot);
-            }
-        }
-    }
-
-    private void challenge(Chunk chunk, int row, int name, long hash, int firstSlot) {
-        int slot = firstSlot;
-        for (; slots.get(slot) != HashSlots.FREE; slot = slots.findAfter(hash, slot)) {
-            Chunk holder = chunks.get(slots.get(slot) >>> ROW_BITS);
-            int heldRow = slots.get(slot) & (MAX_CHUNK_ROWS - 1);
-            Vector[] keys = chunk.keys();
-            if (ordering.compare(keys, row, holder.keys(), heldRow, 0, keyCount) == 0) {
-                losers++;
-                if (ordering.compare(keys, row, holder.keys(), heldRow, keyCount, keys.length) >= 0) {
-                    chunk.lost()[row] = true;
-                    return;
-                }
-                holder.lost()[heldRow] = true;
-                break;
-            }
-        }
-        slots.set(slot, hash, name);
     }
 }

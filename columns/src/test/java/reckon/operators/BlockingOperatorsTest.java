@@ -3,18 +3,24 @@ package reckon.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
+import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Domain;
+import reckon.columns.Pages;
 import reckon.columns.Rows;
 import reckon.columns.Table;
 import reckon.columns.Vector;
@@ -72,6 +78,33 @@ class BlockingOperatorsTest {
         assertThat(byPosition(Rows.of(dedup.finish())))
                 .isEqualTo(LongStream.of(keys)
                         .mapToObj(key -> List.of(key, Double.doubleToLongBits(3000)))
+                        .toList());
+    }
+
+    /** The last share is so large that the dedup stops holding rows unread while they still come. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.001, 0.05, 0.6})
+    void dedupOfPagesFindsEveryRepeatedKey(double repeatedShare) {
+        Random random = new Random(1);
+        long[] keys = new long[300_000];
+        Map<Long, Long> best = new TreeMap<>();
+        List<byte[]> pages = new ArrayList<>();
+        for (int from = 0; from < keys.length; from += 500) {
+            long[] values = random.longs(500, 1, 1000).toArray();
+            for (int row = from; row < from + values.length; row++) {
+                keys[row] = random.nextDouble() < repeatedShare ? keys[random.nextInt(row + 1)] : row;
+                best.merge(keys[row], values[row - from], Math::min);
+            }
+            pages.add(Pages.encode(pairs(Arrays.copyOfRange(keys, from, from + values.length), values)));
+        }
+        Dedup dedup = new Dedup(new Rel.Dedup(PAIRS, List.of(KEY), List.of(), List.of(VALUE)));
+        BatchStream rows = Pages.decode(pages.iterator(), new int[] {0, 1}, 2000);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            dedup.add(batch);
+        }
+        assertThat(byPosition(Rows.of(dedup.finish())))
+                .isEqualTo(best.entrySet().stream()
+                        .map(entry -> List.of(entry.getKey(), entry.getValue()))
                         .toList());
     }
 

@@ -7,15 +7,13 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Deferred;
 import reckon.columns.Hashes;
 import reckon.columns.RowFilter;
-import reckon.columns.RowFilters;
 import reckon.operators.BlockingOperator;
 import reckon.operators.Dedup;
 import reckon.plan.Column;
-import reckon.plan.Lists;
 import reckon.plan.Rel;
-import reckon.plan.Type;
 
 /**
  * Runs an operator that needs all rows of a key at once. When they do not all fit, they are split by key into parts on
@@ -32,7 +30,6 @@ record Blocking(
         Supplier<BlockingOperator> operators,
         List<RowFilter> filters,
         List<Column> wanted) {
-    private static final Column WINS = new Column(Integer.MAX_VALUE, "wins", Type.BOOLEAN);
     private static final int LEAST_BATCH_ROWS = 1024;
     private static final int PARTS = 16;
     private static final int SPLITS = 2;
@@ -78,16 +75,13 @@ record Blocking(
 
     /** A dedup lets go of its rows as they are read, and a window only at its end. */
     private BatchStream winners(Dedup dedup, MemoryBudget.Share share) {
-        BatchStream marked = Streams.map(dedup.finishMarked(), batch -> {
-            share.resize(Math.max(0, share.bytes() - Batches.sizeInBytes(batch) + (long) Long.BYTES * batch.rows()));
+        BatchStream winners = Streams.map(dedup.finish(), batch -> {
+            share.resize(Math.max(0, share.bytes() - Deferred.madeBytes(batch)));
             return batch;
         });
-        List<RowFilter> all =
-                new ArrayList<>(List.of(RowFilters.compile(WINS.ref()).orElseThrow()));
-        all.addAll(filters);
-        List<Column> layout = Lists.join(rel.columns(), List.of(WINS));
         return Batches.coalesce(
-                Filters.apply(all, Streams.atEnd(marked, share::release), layout, wanted), LEAST_BATCH_ROWS);
+                Filters.apply(filters, Streams.atEnd(winners, share::release), rel.columns(), wanted),
+                LEAST_BATCH_ROWS);
     }
 
     private BatchStream runInDuckDb(BatchStream rows) {

@@ -5,6 +5,7 @@ import java.util.List;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Deferred;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
 import reckon.columns.Vector;
@@ -58,7 +59,7 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
         };
     }
 
-    /** Copies only the columns that are wanted or still to be tested. */
+    /** Copies only the columns that are still to be tested. The others are {@link Deferred}. */
     static BatchStream apply(List<RowFilter> filters, BatchStream input, List<Column> layout, List<Column> wanted) {
         if (filters.isEmpty()) {
             return Streams.pick(input, layout, wanted);
@@ -71,9 +72,9 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
             int[] rows = new int[batch.rows()];
             int count = filters.getFirst().select(Batches.pick(batch, tested.getFirst()), rows);
             for (int i = 1; i < filters.size() && count > 0; i++) {
-                count = narrow(filters.get(i), Batches.keep(Batches.pick(batch, tested.get(i)), rows, count), rows);
+                count = narrow(filters.get(i), Deferred.select(Batches.pick(batch, tested.get(i)), rows, count), rows);
             }
-            return Batches.keep(Batches.pick(batch, kept), rows, count);
+            return Deferred.select(Batches.pick(batch, kept), rows, count);
         });
     }
 
@@ -100,7 +101,7 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
                 rows[count] = row;
                 count += (int) flags[row];
             }
-            return Batches.keep(Batches.pick(batch, kept), rows, count);
+            return Deferred.select(Batches.pick(batch, kept), rows, count);
         });
     }
 }

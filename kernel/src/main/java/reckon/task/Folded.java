@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
-import reckon.columns.Batches;
 import reckon.columns.Pages;
 import reckon.operators.Aggregation;
 import reckon.operators.Dedup;
@@ -21,7 +20,7 @@ import reckon.plan.Rel;
 /** An operator that has taken some of its task's blocks before the task began. */
 sealed interface Folded {
     /** Pages from many producers can be tiny, and every operator has a cost for each batch. */
-    int BATCH_ROWS = 2048;
+    int BATCH_ROWS = 4096;
 
     /** Still open for rows. */
     sealed interface Open extends Folded {
@@ -138,6 +137,6 @@ sealed interface Folded {
     }
 
     static BatchStream rowsOf(Iterator<byte[]> pages, int[] positions) {
-        return Batches.coalesce(() -> pages.hasNext() ? Pages.decode(pages.next(), positions) : null, BATCH_ROWS);
+        return Pages.decode(pages, positions, BATCH_ROWS);
     }
 }

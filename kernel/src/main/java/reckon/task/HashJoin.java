@@ -8,6 +8,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Deferred;
 import reckon.columns.KeyTable;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
@@ -115,7 +116,7 @@ final class HashJoin implements BatchStream {
             matches[count] = match;
             count += (match != KeyTable.NONE) == matched ? 1 : 0;
         }
-        return Batches.keep(probes, rows, count);
+        return Deferred.select(probes, rows, count);
     }
 
     private Batch someMatches() {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Deferred;
 import reckon.columns.Pages;
 
 /**
@@ -54,8 +55,9 @@ final class HeldRows implements AutoCloseable {
     }
 
     void add(Batch batch) {
-        boolean fits = share.resize(share.bytes() + Batches.sizeInBytes(batch));
-        parts.add(fits ? new Part.InMemory(batch) : write(batch));
+        Batch held = Deferred.toHold(batch);
+        boolean fits = share.resize(share.bytes() + Deferred.heldBytes(held));
+        parts.add(fits ? new Part.InMemory(held) : write(batch));
         rows += batch.rows();
     }
 
@@ -101,7 +103,7 @@ final class HeldRows implements AutoCloseable {
                 int position = next++;
                 return switch (parts.get(position)) {
                     case Part.InMemory(Batch batch) -> {
-                        Batch all = dropping ? drop(position, batch) : batch;
+                        Batch all = Deferred.toHold(dropping ? drop(position, batch) : batch);
                         yield columns == null ? all : Batches.pick(all, columns);
                     }
                     case Part.Dropped _ -> throw new IllegalStateException("Rows were read after their last reader");
@@ -124,7 +126,7 @@ final class HeldRows implements AutoCloseable {
 
     private Batch drop(int position, Batch batch) {
         parts.set(position, new Part.Dropped());
-        share.resize(share.bytes() - Batches.sizeInBytes(batch));
+        share.resize(share.bytes() - Deferred.heldBytes(batch));
         return batch;
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
@@ -30,8 +31,7 @@ final class Projections {
     }
 
     static boolean onlyRenames(Rel.Project project) {
-        return project.assignments().stream()
-                .allMatch(assignment -> assignment.value() instanceof Expr.Ref && !needsDatabase(assignment));
+        return project.assignments().stream().allMatch(Projections::isColumn);
     }
 
     static boolean needsDatabase(Assignment assignment) {
@@ -69,14 +69,13 @@ final class Projections {
     /** From the first batch whose numbers are too large for {@link Expressions} on, DuckDB computes after all. */
     private static BatchStream withoutDatabase(Task task, List<Assignment> assignments, BatchStream input) {
         List<Column> layout = Evaluator.reads(assignments);
-        List<Function<Batch, Vector>> outputs = assignments.stream()
-                .map(assignment -> inJava(assignment, layout).orElseThrow())
-                .toList();
+        UnaryOperator<Batch> compute =
+                finishing(assignments, layout, List.of(), Lists.filter(assignments, each -> !isColumn(each)));
         List<Batch> declined = new ArrayList<>();
         BatchStream computed = () -> {
             Batch batch = input.next();
             try {
-                return batch == null ? null : compute(outputs, batch);
+                return batch == null ? null : compute.apply(batch);
             } catch (ArithmeticException _) {
                 declined.add(batch);
                 return null;
@@ -91,23 +90,30 @@ final class Projections {
 
     private static BatchStream withDatabase(Task task, List<Assignment> assignments, BatchStream input) {
         List<Column> layout = Evaluator.reads(assignments);
-        List<Assignment> computed = new ArrayList<>();
-        List<Function<Batch, Vector>> outputs = new ArrayList<>();
-        for (Assignment assignment : assignments) {
-            outputs.add(inJava(assignment, layout)
-                    .filter(_ -> assignment.value() instanceof Expr.Ref || assignment.value() instanceof Expr.Literal)
-                    .orElseGet(() -> {
-                        int position = layout.size() + computed.size();
-                        computed.add(assignment);
-                        return batch -> batch.vector(position);
-                    }));
-        }
-        return Streams.map(Evaluator.open(task, computed, input, layout), batch -> compute(outputs, batch));
+        List<Assignment> others = Lists.filter(assignments, each -> !isColumn(each));
+        List<Assignment> constants =
+                Lists.filter(others, each -> each.value() instanceof Expr.Literal && !needsDatabase(each));
+        List<Assignment> computed = Lists.filter(others, each -> !constants.contains(each));
+        return Streams.map(
+                Evaluator.open(task, computed, input, layout), finishing(assignments, layout, computed, constants));
     }
 
-    private static Batch compute(List<Function<Batch, Vector>> outputs, Batch batch) {
-        return new Batch(
-                batch.rows(),
-                outputs.stream().map(output -> output.apply(batch)).toList());
+    /** For batches with the layout's columns and then the computed ones: adds the rest, and picks what is assigned. */
+    private static UnaryOperator<Batch> finishing(
+            List<Assignment> assignments, List<Column> layout, List<Assignment> computed, List<Assignment> rest) {
+        List<Function<Batch, Vector>> values =
+                Lists.map(rest, each -> inJava(each, layout).orElseThrow());
+        List<Assignment> added = Lists.join(computed, rest);
+        int[] positions = assignments.stream()
+                .mapToInt(each -> isColumn(each)
+                        ? Batches.positions(List.copyOf(each.value().reads()), layout)[0]
+                        : layout.size() + added.indexOf(each))
+                .toArray();
+        return batch -> Batches.pick(Batches.extend(batch, Lists.map(values, value -> value.apply(batch))), positions);
+    }
+
+    private static boolean isColumn(Assignment assignment) {
+        return assignment.value() instanceof Expr.Ref
+                && assignment.value().type().equals(assignment.column().type());
     }
 }
