@@ -18,6 +18,8 @@ public final class HashSlots {
     /** Up to this size a table grows fourfold: moving its entries costs more than the spare slots do. */
     private static final int SMALL_BITS = 20;
 
+    private static final int CACHED_SLOTS = 1 << 15;
+
     /** The tag above the number plus one, or zero. */
     private long[] slots = new long[2];
 
@@ -29,10 +31,13 @@ public final class HashSlots {
 
     /** Makes room for this many entries in all. Slots that were found before it are void. */
     public void reserve(long entries) {
-        if (entries * 2 <= slots.length) {
+        // A slot that holds another key costs a wrong guess of a branch, so a table is sparser while it fits a cache.
+        long wanted =
+                Math.max(2 * entries, Math.max(Math.min(4 * entries, CACHED_SLOTS), Math.min(16 * entries, 1 << 12)));
+        if (wanted <= slots.length) {
             return;
         }
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(entries * 2 - 1);
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(wanted - 1);
         if (bits > MAX_BITS) {
             throw new ReckonException(ReckonException.Kind.MEMORY, "One task holds more than 500 million keys");
         }
@@ -67,6 +72,9 @@ public final class HashSlots {
 
     /** Loads the first slots of many hashes at once. Found one by one, each would wait for memory alone. */
     public void prefetch(long[] hashes, int from, int to) {
+        if (slots.length <= 2 * CACHED_SLOTS) {
+            return;
+        }
         long sum = 0;
         for (int i = from; i < to; i++) {
             sum += slots[(int) hashes[i] >>> shift];

@@ -13,6 +13,11 @@ final class PageRun {
     /** No more pages join a run that has this much, so that long values make short batches. */
     private static final int ENOUGH_BYTES = 1 << 19;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** A reader that wants fewer than one in so many rows needs few of a column's cache lines. */
+    private static final long SPARSE_ROWS = 32;
+
     /** @param starts where each column begins, and then where the last one ends */
     private record Page(byte[] bytes, int firstRow, int rows, int[] starts) {
         PageReader reader(int column) {
@@ -44,6 +49,9 @@ final class PageRun {
     private final List<Page> pages = new ArrayList<>();
     private int rows;
     private long bytes;
+
+    @SuppressWarnings("UnusedVariable") // Written only, so that the compiler keeps the loads of prefetch.
+    private int touched;
 
     private PageRun() {}
 
@@ -92,6 +100,26 @@ final class PageRun {
         return new Encoded(this, column, madeBytes);
     }
 
+    /**
+     * Loads the column's bytes, if many rows are wanted, and returns whether any row is NULL. Each page has too few of them for the
+     * processor to see a stream, and a loop that also decodes would wait for one cache line after another.
+     */
+    private boolean prefetch(int column, int wantedRows) {
+        int heads = 0;
+        int sum = 0;
+        for (Page page : pages) {
+            heads |= page.bytes[page.starts[column]];
+        }
+        for (Page page : wantedRows * SPARSE_ROWS < rows ? List.<Page>of() : pages) {
+            byte[] content = page.bytes;
+            for (int at = page.starts[column], end = page.starts[column + 1]; at < end; at += CACHE_LINE_BYTES) {
+                sum += content[at];
+            }
+        }
+        touched = sum;
+        return (heads & Pages.HAS_NULLS) != 0;
+    }
+
     private Vector all(int column) {
         if (pages.getFirst().form(column) != Pages.LONGS) {
             List<Piece> pieces = new ArrayList<>(pages.size());
@@ -99,11 +127,10 @@ final class PageRun {
             return Concatenation.of(pieces);
         }
         long[] values = new long[rows];
-        boolean[] nulls = null;
+        boolean[] nulls = prefetch(column, rows) ? new boolean[rows] : null;
         for (Page page : pages) {
             boolean[] missing = page.reader(column).readLongs(values, page.firstRow, page.rows);
-            if (missing != null) {
-                nulls = nulls == null ? new boolean[rows] : nulls;
+            if (missing != null && nulls != null) {
                 System.arraycopy(missing, 0, nulls, page.firstRow, page.rows);
             }
         }
@@ -112,10 +139,7 @@ final class PageRun {
 
     private Vector at(int column, int[] ascending, int count) {
         boolean isText = pages.getFirst().form(column) == Pages.BYTES;
-        boolean anyNull = false;
-        for (Page page : pages) {
-            anyNull |= (page.bytes[page.starts[column]] & Pages.HAS_NULLS) != 0;
-        }
+        boolean anyNull = prefetch(column, count);
         if (isText && anyNull) {
             return Vectors.gather(all(column), ascending, count);
         }

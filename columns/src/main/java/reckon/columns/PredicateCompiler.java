@@ -173,8 +173,14 @@ final class PredicateCompiler {
             }
             byte[] mask = left.step() > right.step() && first instanceof Longs longs
                     ? Masks.compare(outcomes, longs, ((Longs) second).values()[0], rows)
-                    : Masks.compare(outcomes, first, left.step(), second, right.step(), rows);
+                    : Masks.compare(
+                            outcomes, blindToNulls(first), left.step(), blindToNulls(second), right.step(), rows);
             return dropNulls(left, first, dropNulls(right, second, mask));
+        }
+
+        /** Numbers then take the quick loop. The outcomes at NULLs are dropped afterwards. */
+        private static Vector blindToNulls(Vector values) {
+            return values instanceof Longs longs ? new Longs(longs.values(), null) : values;
         }
 
         private static byte[] dropNulls(Side side, Vector values, byte[] mask) {

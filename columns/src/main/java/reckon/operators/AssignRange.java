@@ -2,6 +2,7 @@ package reckon.operators;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
@@ -20,6 +21,8 @@ public final class AssignRange {
     /** For each cut, the next one that differs from it in the first column. */
     private final int[] endsOfEqualFirst;
 
+    private final @Nullable CutIndex firstColumn;
+
     /** Reads all cuts, and closes their stream. */
     public AssignRange(Rel.AssignRange rel, BatchStream cutRows) {
         ordering = new Ordering(rel.order(), rel.input().columns());
@@ -37,17 +40,16 @@ public final class AssignRange {
                     cut + 1 < cutCount && ordering.compare(cuts, cut, cuts, cut + 1, 0, Math.min(1, columnCount)) == 0;
             endsOfEqualFirst[cut] = repeats ? endsOfEqualFirst[cut + 1] : cut + 1;
         }
+        firstColumn = cutCount > 0 && hasPlainNumbers(cuts, 0)
+                ? new CutIndex(((Vector.Longs) cuts[0]).values(), cutCount, ordering.isDescending(0))
+                : null;
     }
 
     public Batch apply(Batch batch) {
         Vector[] keys = ordering.keysOf(batch);
         long[] ranges = new long[batch.rows()];
-        if (columnCount > 0
-                && cutCount > 0
-                && keys[0] instanceof Vector.Longs first
-                && first.nulls() == null
-                && cuts[0].nulls() == null) {
-            searchByFirstColumn(first.values(), keys, ranges);
+        if (firstColumn != null && hasPlainNumbers(keys, 0)) {
+            searchByFirstColumn(firstColumn, ((Vector.Longs) keys[0]).values(), keys, ranges);
         } else {
             Arrays.setAll(ranges, row -> search(keys, row, 0, cutCount, 0));
         }
@@ -55,32 +57,42 @@ public final class AssignRange {
     }
 
     /** Most rows differ from every cut in their first column, and need no other. */
-    private void searchByFirstColumn(long[] values, Vector[] keys, long[] ranges) {
+    private void searchByFirstColumn(CutIndex index, long[] values, Vector[] keys, long[] ranges) {
+        int[] before = index.cutsBefore(values, ranges.length);
         long[] firstCuts = ((Vector.Longs) cuts[0]).values();
-        long flip = ordering.isDescending(0) ? -1 : 0;
-        int[] before = new int[ranges.length];
-        for (int length = cutCount; length > 1; length -= length >>> 1) {
-            narrow(firstCuts, flip, values, length >>> 1, before);
-        }
-        narrow(firstCuts, flip, values, 1, before);
+        int[] tied = new int[ranges.length];
+        int ties = 0;
         for (int row = 0; row < ranges.length; row++) {
-            int cut = before[row];
-            boolean tied = cut < cutCount && firstCuts[cut] == values[row];
-            ranges[row] = tied ? search(keys, row, cut, endsOfEqualFirst[cut], 1) : cut;
+            ranges[row] = before[row];
+            long difference = firstCuts[Math.min(before[row], cutCount - 1)] ^ values[row];
+            tied[ties] = row;
+            ties += 1 - (int) ((difference | -difference) >>> 63);
+        }
+        for (int i = 0; i < ties; i++) {
+            int cut = before[tied[i]];
+            ranges[tied[i]] = searchTied(keys, tied[i], cut, endsOfEqualFirst[cut]);
         }
     }
 
-    /** One step of a binary search for all rows. It has no branch, and no row waits for another. */
-    private static void narrow(long[] firstCuts, long flip, long[] values, int step, int[] before) {
-        for (int row = 0; row < before.length; row++) {
-            before[row] += step & below(firstCuts[before[row] + step - 1] ^ flip, values[row] ^ flip);
+    /** A key with many rows ties with many cuts, and the second column mostly decides. */
+    private int searchTied(Vector[] keys, int row, int fromCut, int toCut) {
+        if (!hasPlainNumbers(cuts, 1) || !hasPlainNumbers(keys, 1)) {
+            return search(keys, row, fromCut, toCut, 1);
         }
+        long[] seconds = ((Vector.Longs) cuts[1]).values();
+        long flip = ordering.isDescending(1) ? -1 : 0;
+        long value = ((Vector.Longs) keys[1]).values()[row];
+        int cut = fromCut;
+        for (int length = toCut - fromCut; length > 1; length -= length >>> 1) {
+            cut += (length >>> 1) & CutIndex.below(seconds[cut + (length >>> 1) - 1] ^ flip, value ^ flip);
+        }
+        return seconds[cut] == value
+                ? search(keys, row, cut, toCut, 1)
+                : cut - CutIndex.below(seconds[cut] ^ flip, value ^ flip);
     }
 
-    /** All ones if the first is less, else zero: the sign of the difference, mended where that overflows. */
-    private static int below(long first, long second) {
-        long difference = first - second;
-        return (int) ((difference ^ ((first ^ second) & (difference ^ first))) >> 63);
+    private boolean hasPlainNumbers(Vector[] keys, int column) {
+        return column < columnCount && keys[column] instanceof Vector.Longs longs && longs.nulls() == null;
     }
 
     private int search(Vector[] keys, int row, int fromCut, int toCut, int fromColumn) {

@@ -74,7 +74,12 @@ final class Groups {
     }
 
     private void find(long[][] parts, long[] hashes, int from, int to, boolean adds, int[] groups) {
+        long[] only = parts.length == 1 ? parts[0] : null;
         for (int row = from; row < to; row++) {
+            row = only == null ? row : findKnown(only, hashes, row, to, groups);
+            if (row == to) {
+                return;
+            }
             int slot = slots.find(hashes[row]);
             int group = slots.get(slot);
             while (group != HashSlots.FREE && !holds(group, parts, row)) {
@@ -90,6 +95,19 @@ final class Groups {
             }
             groups[row] = group;
         }
+    }
+
+    /** The common case in a short loop: a key of one part that has a group. Returns the first other row. */
+    private int findKnown(long[] keys, long[] hashes, int from, int to, int[] groups) {
+        long[] known = held[0];
+        for (int row = from; row < to; row++) {
+            int group = slots.get(slots.find(hashes[row]));
+            if (group == HashSlots.FREE || known[group] != keys[row]) {
+                return row;
+            }
+            groups[row] = group;
+        }
+        return to;
     }
 
     private boolean holds(int group, long[][] parts, int row) {

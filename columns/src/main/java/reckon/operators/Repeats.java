@@ -84,7 +84,7 @@ final class Repeats {
     }
 
     private static int placeOf(int hash, long[] filter) {
-        return (int) (Integer.toUnsignedLong(hash) * filter.length >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * filter.length) >>> Integer.SIZE);
     }
 
     private static long bitsOf(int hash) {
