@@ -51,12 +51,19 @@ the more records it must be the sum of, since `10`, `20`, `30` is what people wr
 | The line | Addends |
 |---|---|
 | A bare label, and otherwise only sums, gaps, the count, or what all records share | 1 |
-| A label, values of its own, and a gap that no record has | 2 |
-| A label and no gap | 3 |
-| No label, only exact sums, and a gap | 3; without a first field, 2 in three columns and 1 in more |
+| A longer label, such as `Total depot 7`, and a gap that no record has | 2 |
+| Such a label without a gap, or a first field of its own | 3 |
+| No label and no first field | 3 in two columns, 2 in three, 1 in more |
+| Other values of its own | 10 |
 
-The second reading stops once the addends are ten times the suspect, so an ordinary record costs a few rows. What stays a record, since nothing tells it from one:
-`,30` under two rows of two columns, `END,,`, and a note under a first column of names.
+The second reading stops once the addends are ten times the suspect, so an ordinary record costs a few rows. Where the records start with codes, a label in
+that place needs no sum at all. What stays a record, since nothing tells it from one: `,30` under two rows, `END,,`, and a note directly under a column of names.
+
+We tried the rules on 4,000 clean files of 1 to 12 rows with small numbers, gaps, and customers of whom four in eleven had names such as `Total` or `All Star`.
+The first version took three addends beside any other values, and refused 58: a count of parcels is often the sum of three others. Now 1 are refused.
+
+Spark doubles a backslash inside quotes, so `"c:\\dir, x"` was read with two. The bytes are well-formed either way, and a Windows share does start with two, so
+only Spark's file name makes it an error (`SparkEscapes`).
 
 ## Numbers that are text
 

@@ -1,16 +1,16 @@
 package reckon.input.csv;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import reckon.input.text.TextType;
+import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
 
 /** Finds what reports put at either end of a table, and whose fields may fit its columns: totals, dashes, units, notes. */
@@ -23,101 +23,127 @@ final class EndLines {
             Pattern.compile("[-=_+ ]{3,}").asMatchPredicate();
     private static final Predicate<String> CODE =
             Pattern.compile("(?=.*\\d)\\S+").asMatchPredicate();
+    private static final Predicate<String> SENTENCE = Pattern.compile(" |^<").asPredicate();
+    private static final Predicate<String> LABEL = Pattern.compile("(?iu)\\W*(" + TotalsLine.WORD
+                    + "|average|count|rows|records|trailer|footer|eof)([ :(].*|_\\D*|\\W*)")
+            .asMatchPredicate();
     private static final Predicate<String> HAS_DIGIT = Pattern.compile("\\d").asPredicate();
 
-    private record Suspect(BadRecord record, BooleanSupplier isGuilty) {}
+    /** @param passed whether no filter has dropped it */
+    private record Line(BadRecord record, List<String> fields, boolean passed) {}
 
     private final CsvFile file;
     private final CsvDialect dialect;
     private final Records records;
-    private final List<TextType> numbers;
-    private final List<Suspect> first = new ArrayList<>();
-    private final List<Suspect> last = new ArrayList<>();
+    private List<Line> first = List.of();
+    private List<Line> last = List.of();
 
     EndLines(CsvFile file, CsvDialect dialect, Records records) {
         this.file = file;
         this.dialect = dialect;
         this.records = records;
-        numbers = TotalsLine.readersOf(dialect);
     }
 
-    /** Looks at these rows of a file's first window. */
+    /** @param rows those of a file's first window that have passed the filters */
     void seeFirst(int[] rows, int count) {
-        Arrays.stream(rows, 0, count).takeWhile(row -> row < FIRST_RECORDS).forEach(row -> see(row, true, first));
+        if (count > 0 && rows[0] < FIRST_RECORDS) {
+            first = lines(0, Math.min(records.rows(), NEIGHBOURS), rows, count);
+        }
     }
 
-    /** Looks at these rows of what may be its last. */
+    /** Likewise of any window that may be the last, so this only keeps them. */
     void seeLast(int[] rows, int count) {
-        Arrays.stream(rows, Math.max(0, count - LAST_RECORDS), count)
-                .filter(row -> row >= records.rows() - LAST_RECORDS)
-                .forEach(row -> see(row, false, last));
+        if (count > 0 && rows[count - 1] >= records.rows() - LAST_RECORDS) {
+            last = lines(Math.max(0, records.rows() - NEIGHBOURS), records.rows(), rows, count);
+        }
     }
 
     void forgetLast() {
-        last.clear();
+        last = List.of();
+    }
+
+    private List<Line> lines(int from, int to, int[] passed, int count) {
+        return IntStream.range(from, to)
+                .mapToObj(row -> new Line(
+                        records.describe(row, "", ""),
+                        fieldsOf(records, row, dialect.columns().size()),
+                        Arrays.binarySearch(passed, 0, count, row) >= 0))
+                .toList();
     }
 
     /** To be called after the last window. */
     void report(Consumer<BadRecord> bad) {
-        last.addAll(first);
-        last.stream().filter(line -> line.isGuilty.getAsBoolean()).forEach(line -> bad.accept(line.record));
-        last.clear();
-        first.clear();
+        for (int row = Math.max(0, last.size() - LAST_RECORDS); row < last.size(); row++) {
+            faultOf(last, row, false).ifPresent(bad);
+        }
+        for (int row = 0; row < Math.min(first.size(), FIRST_RECORDS); row++) {
+            faultOf(first, row, true).ifPresent(bad);
+        }
     }
 
-    private void see(int row, boolean atTop, List<Suspect> suspects) {
-        List<String> fields = fieldsOf(records, row, numbers.size());
-        kindOf(row, fields, atTop).ifPresent(kind -> suspects.add(new Suspect(describe(row, kind), () -> true)));
-        TotalsLine.of(fields, numbers).ifPresent(line -> {
-            long offset = records.offsetOf(row);
-            ByteRange stretch = atTop ? new ByteRange(offset + 1, Long.MAX_VALUE) : new ByteRange(0, offset);
-            boolean outermost = IntStream.range(atTop ? 0 : row + 1, atTop ? row : records.rows())
-                    .allMatch(other -> fieldsOf(records, other, numbers.size()).contains(""));
-            suspects.add(new Suspect(
-                    describe(row, "the total of the lines " + (atTop ? "below it" : "above it")),
-                    () -> line.isSumOf(stretch, outermost, file, dialect)));
-        });
+    private Optional<BadRecord> faultOf(List<Line> lines, int row, boolean atTop) {
+        BadRecord record = lines.get(row).record;
+        return Optional.ofNullable(lines.get(row).passed ? kindOf(lines, row, atTop) : null)
+                .map(kind ->
+                        BadRecord.shown(record.text()) + " is " + kind + ". Remove it, or drop it with a simple filter")
+                .map(cause -> new BadRecord(record.offset(), null, record.text(), cause));
     }
 
-    private Optional<String> kindOf(int row, List<String> fields, boolean atTop) {
+    private @Nullable String kindOf(List<Line> lines, int row, boolean atTop) {
+        Line line = lines.get(row);
+        List<String> fields = line.fields;
         String all = String.join("", fields);
         if (DASHES.test(all)) {
-            return Optional.of("a line of dashes");
+            return "a line of dashes";
         }
-        if (fields.size() > 1 && all.equals(fields.getFirst()) && all.contains(" ")) {
-            List<List<String>> others = neighbours(row);
-            return Optional.of("a note among records")
-                    .filter(_ -> others.size() > 1 && others.stream().allMatch(other -> CODE.test(other.getFirst())));
+        TotalsLine totals = new TotalsLine(fields, dialect);
+        long offset = line.record.offset();
+        ByteRange others = atTop ? new ByteRange(offset + 1, Long.MAX_VALUE) : new ByteRange(0, offset);
+        List<Line> outside = atTop ? lines.subList(0, row) : lines.subList(row + 1, lines.size());
+        if (totals.isSuspect()
+                && totals.isSumOf(others, outside.stream().allMatch(other -> other.fields.contains("")), file)) {
+            return "the total of the lines " + (atTop ? "below it" : "above it");
         }
-        return Optional.of("a line of units or a second header")
-                .filter(_ -> atTop && row == 0 && !HAS_DIGIT.test(all) && hasUnits(fields, neighbours(row)));
+        List<List<String>> near = lines.stream()
+                .filter(other -> !other.equals(line) && !isAlone(other.fields) && !LABEL.test(other.fields.getFirst()))
+                .map(Line::fields)
+                .toList();
+        if (near.size() < 2) {
+            return null;
+        }
+        if (isAlone(fields) && all.matches("(?s).+ .+ .+") && row > 1 && gapAbove(lines, row) > gapAbove(lines, 1)) {
+            return "a note below the table";
+        }
+        if (((isAlone(fields) && SENTENCE.test(all)) || LABEL.test(fields.getFirst()))
+                && near.stream().allMatch(other -> CODE.test(other.getFirst()))) {
+            return "a note or a total, since the records near it start with a code";
+        }
+        return atTop && row == 0 && !HAS_DIGIT.test(all) && hasUnits(fields, near)
+                ? "a line of units or a second header"
+                : null;
+    }
+
+    /** Whether it has only a first field. */
+    private static boolean isAlone(List<String> fields) {
+        return fields.stream().skip(1).allMatch(String::isEmpty);
+    }
+
+    /** The bytes between two records: a line break, and any blank lines. */
+    private static long gapAbove(List<Line> lines, int row) {
+        BadRecord above = lines.get(row - 1).record;
+        return lines.get(row).record.offset() - above.offset() - above.text().getBytes(UTF_8).length;
     }
 
     /** One word above numbers may stand for a missing one, if the record has a first field. */
     private boolean hasUnits(List<String> fields, List<List<String>> below) {
         long words = IntStream.range(0, fields.size())
                 .filter(at -> fields.get(at).chars().anyMatch(Character::isLetter))
-                .filter(at -> below.stream()
-                        .allMatch(other -> numbers.get(at).read(other.get(at)).isPresent()))
+                .filter(at ->
+                        below.stream().noneMatch(other -> Double.isNaN(TotalsLine.number(other.get(at), dialect))))
                 .mapToObj(fields::get)
                 .distinct()
                 .count();
-        return below.size() > 1 && words >= (fields.getFirst().matches("-*") ? 1 : 2);
-    }
-
-    /** Those that have more than a first field. */
-    private List<List<String>> neighbours(int row) {
-        return IntStream.range(Math.max(0, row - NEIGHBOURS), Math.min(records.rows(), row + NEIGHBOURS))
-                .filter(other -> other != row)
-                .mapToObj(other -> fieldsOf(records, other, numbers.size()))
-                .filter(other -> !other.stream().skip(1).allMatch(String::isEmpty))
-                .toList();
-    }
-
-    private BadRecord describe(int row, String kind) {
-        BadRecord line = records.describe(row, dialect.columns().getFirst().name(), "");
-        String cause = BadRecord.shown(line.text()) + " is " + kind + ". Remove it, or drop it with a simple filter";
-        return new BadRecord(line.offset(), null, line.text(), cause);
+        return words >= (fields.getFirst().matches("-*") ? 1 : 2);
     }
 
     /** NULL is an empty text. */

@@ -2,23 +2,24 @@ package reckon.input.csv;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import reckon.input.text.TextType;
 import reckon.parquet.ByteRange;
-import reckon.plan.Type;
 
 /**
- * A record that has a label such as Total, or else only numbers and a gap. A customer may be called Total, so only the
- * other records can show what it is. The more it looks like one of them, the more of them it must be the sum of.
+ * A record that may be the sum of the others. A customer may be called Total, so only they can show what it is. The
+ * more it looks like one of them, the more of them it must be the sum of.
  */
 final class TotalsLine {
-    private static final String WORD =
-            "(grand |sub-?|gesamt|zwischen|end)?(totals?|totale|totaal|totalt|totaux|sum|summe"
-                    + "|summa|suma|somme|gesamt\\p{L}*|ergebnis|insgesamt|all|razem|celkem|итого|合計|合计|总计)";
-    private static final Pattern BARE_LABEL = Pattern.compile("(?iu)\\W*" + WORD + "\\W*");
-    private static final Pattern LABEL = Pattern.compile("(?iu)(?=.{0,80}$)(.*\\P{L})?" + WORD + "([ :(].*|\\W*)");
+    static final String WORD = "(grand |sub-?|gesamt|zwischen|end)?(totals?|totale|totaal|totalt|totaux|sum|summe"
+            + "|summa|suma|somme|gesamt\\p{L}*|ergebnis|insgesamt|razem|celkem|итого|合計|合计|总计)";
+
+    private static final Pattern BARE_LABEL = Pattern.compile("(?iu)\\W*(all|" + WORD + ")\\W*");
+    private static final Pattern LABEL = Pattern.compile("(?iu)all|(?=.{0,80}$)(.*\\P{L})?" + WORD + "([ :(_].*|\\W*)");
+    private static final Pattern DECIMAL_COMMA = Pattern.compile(",(\\d\\d?|\\d{4,})\\b");
+    private static final Pattern COMMA_EXTRAS = Pattern.compile("[.'\\h\\p{Sc}]");
+    private static final Pattern POINT_EXTRAS = Pattern.compile("[,'\\h\\p{Sc}]");
+    private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
 
     /** A sheet adds the values that it holds, and saves those that it shows. */
     private static final double ROUNDING = 1e-3;
@@ -26,40 +27,40 @@ final class TotalsLine {
     private static final double ROUNDING_WITHOUT_LABEL = 1e-9;
 
     /** With fewer, a sum is too often chance: 10, 20 and 30. */
-    private static final int SURE_ADDENDS = 3;
+    private static final int ADDENDS = 3;
+
+    /** One count among a record's values is often the sum of a few others. */
+    private static final int ADDENDS_BESIDE_OWN_VALUES = 10;
 
     /** Credits may take back some of a sum, but not so many times the total. */
     private static final int MAX_TURNOVER = 10;
 
     private final List<String> fields;
-    private final List<TextType> readers;
-    private final int label;
+    private final CsvDialect dialect;
     /** Not a number where the field is none. */
     private final double[] numbers;
 
-    private TotalsLine(List<String> fields, List<TextType> readers) {
+    private final int label;
+    /** Where its numbers are. Beside others, the first field is an id. */
+    private final int[] amounts;
+
+    TotalsLine(List<String> fields, CsvDialect dialect) {
         this.fields = fields;
-        this.readers = readers;
-        numbers = positions().mapToDouble(at -> number(at, fields.get(at))).toArray();
+        this.dialect = dialect;
+        numbers = fields.stream().mapToDouble(text -> number(text, dialect)).toArray();
         label = positions()
-                .filter(at -> !isNumber(at) && LABEL.matcher(fields.get(at)).matches())
+                .filter(at -> LABEL.matcher(fields.get(at)).matches())
                 .findFirst()
                 .orElse(-1);
+        int[] later = positions().skip(1).filter(this::isNumber).toArray();
+        amounts = later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
     }
 
-    static Optional<TotalsLine> of(List<String> fields, List<TextType> readers) {
-        TotalsLine line = new TotalsLine(fields, readers);
-        boolean bare = fields.contains("")
-                && line.positions()
-                        .skip(1)
-                        .allMatch(at -> line.isNumber(at) || fields.get(at).isEmpty());
-        return Optional.of(line).filter(_ -> (line.label >= 0 || bare) && line.amounts().length > 0);
-    }
-
-    static List<TextType> readersOf(CsvDialect dialect) {
-        return dialect.columns().stream()
-                .map(column -> TextType.of(Type.DOUBLE, column.spelling(), true))
-                .toList();
+    /** Whether it has numbers, and a label or else only gaps. */
+    boolean isSuspect() {
+        long gaps = fields.stream().skip(1).filter(String::isEmpty).count();
+        return amounts.length > 0
+                && (label >= 0 || (fields.contains("") && 1 + gaps + amounts.length == fields.size()));
     }
 
     /**
@@ -67,12 +68,8 @@ final class TotalsLine {
      *
      * @param outermost whether no full record stands on its other side
      */
-    boolean isSumOf(ByteRange stretch, boolean outermost, CsvFile file, CsvDialect dialect) {
-        boolean mayBeSubtotal = stretch.start() == 0
-                && (label == 0
-                        ? fields.contains("") || isBare()
-                        : label > 0 && fields.getFirst().isEmpty());
-        int[] amounts = amounts();
+    boolean isSumOf(ByteRange stretch, boolean outermost, CsvFile file) {
+        boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
         try (CsvFile.Text text = file.text(new ByteRange(0, file.size()))) {
@@ -87,13 +84,14 @@ final class TotalsLine {
                         all.add(other);
                         part.add(other);
                     }
-                    if (!mayBeSubtotal && Arrays.stream(amounts).allMatch(all::isFarBeyond)) {
+                    if ((!mayBeSubtotal || all.hasOwnText())
+                            && Arrays.stream(amounts).allMatch(all::isFarBeyond)) {
                         return false;
                     }
                 }
             }
         }
-        return all.areMet(outermost) || (mayBeSubtotal && part.areMet(false));
+        return all.areMet(outermost) || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
     }
 
     private final class Sums {
@@ -107,7 +105,7 @@ final class TotalsLine {
         void add(List<String> other) {
             rows++;
             for (int at = 0; at < sums.length; at++) {
-                double number = isNumber(at) ? number(at, other.get(at)) : 0;
+                double number = isNumber(at) ? number(other.get(at), dialect) : 0;
                 if (Math.abs(number) > 0) {
                     sums[at] += number;
                     turnovers[at] += Math.abs(number);
@@ -123,39 +121,35 @@ final class TotalsLine {
         }
 
         private boolean isSum(int at) {
-            return Math.abs(sums[at] - numbers[at])
-                    <= Math.abs(numbers[at]) * (label < 0 ? ROUNDING_WITHOUT_LABEL : ROUNDING);
+            double slack = Math.abs(numbers[at]) * (label < 0 ? ROUNDING_WITHOUT_LABEL : ROUNDING);
+            return at >= amounts[0] && Math.abs(sums[at] - numbers[at]) <= slack;
+        }
+
+        /** Neither a sum, the count of the records, nor what they all have, as the day of a day's file. */
+        private boolean isOwn(int at) {
+            return at != label && !fields.get(at).isEmpty() && differs[at] && numbers[at] != rows && !isSum(at);
+        }
+
+        boolean hasOwnText() {
+            return positions().anyMatch(at -> (at < amounts[0] || !isNumber(at)) && isOwn(at));
         }
 
         boolean areMet(boolean ofWholeTable) {
-            long count = Arrays.stream(amounts())
+            long count = Arrays.stream(amounts)
                     .filter(this::isSum)
                     .mapToLong(at -> addends[at])
                     .max()
                     .orElse(0);
-            // Neither a sum, the count of the records, nor what they all have, as the day of a day's file.
-            int[] own = positions()
-                    .filter(at -> at != label && !fields.get(at).isEmpty() && differs[at] && numbers[at] != rows)
-                    .filter(at -> !isSum(at) || at < amounts()[0])
-                    .toArray();
             boolean gap = positions().anyMatch(at -> fields.get(at).isEmpty() && (at == 0 || !hasGaps[at]));
-            if (label < 0) {
-                int spared = fields.getFirst().isEmpty() ? Math.min(2, fields.size() - 2) : 0;
-                return gap && Arrays.stream(own).allMatch(at -> at == 0) && count >= SURE_ADDENDS - spared;
+            if (positions().skip(1).anyMatch(this::isOwn)) {
+                return count >= ADDENDS_BESIDE_OWN_VALUES && (label >= 0 || gap);
             }
-            boolean plain = ofWholeTable && own.length == 0 && isBare();
-            return count >= (plain ? 1 : gap ? 2 : SURE_ADDENDS);
+            if (label < 0) {
+                return gap && count >= ADDENDS - (isOwn(0) ? 0 : Math.min(2, fields.size() - 2));
+            }
+            boolean bare = ofWholeTable && BARE_LABEL.matcher(fields.get(label)).matches();
+            return count >= (isOwn(0) ? ADDENDS : bare ? 1 : gap ? 2 : ADDENDS);
         }
-    }
-
-    /** Where its numbers are. Beside others, the first field is an id. */
-    private int[] amounts() {
-        int[] later = positions().skip(1).filter(this::isNumber).toArray();
-        return later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
-    }
-
-    private boolean isBare() {
-        return BARE_LABEL.matcher(fields.get(label)).matches();
     }
 
     private IntStream positions() {
@@ -166,11 +160,14 @@ final class TotalsLine {
         return !Double.isNaN(numbers[at]);
     }
 
-    private double number(int at, String text) {
-        return readers.get(at)
-                .read(text)
-                .filter(value -> value.stored() != null)
-                .map(value -> Double.valueOf(value.text()))
-                .orElse(Double.NaN);
+    /** In any usual spelling, since a pipeline may read amounts as text and convert them itself. */
+    static double number(String text, CsvDialect dialect) {
+        boolean comma = dialect.columns().getFirst().spelling().point() == ','
+                || DECIMAL_COMMA.matcher(text).find();
+        String plain = (comma ? COMMA_EXTRAS : POINT_EXTRAS)
+                .matcher(text)
+                .replaceAll("")
+                .replace(',', '.');
+        return NUMBER.matcher(plain).matches() ? Double.parseDouble(plain) : Double.NaN;
     }
 }
