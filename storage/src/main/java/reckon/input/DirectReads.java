@@ -1,7 +1,8 @@
 package reckon.input;
 
+import static reckon.input.DirectRange.ALIGNMENT;
+
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,13 +10,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
 
@@ -24,21 +23,16 @@ import reckon.parquet.ByteRange;
  * the cache with what nobody reads twice takes several times the processor time.
  */
 final class DirectReads implements AutoCloseable {
-    private static final int ALIGNMENT = 4096;
     /** For one call of {@link #expect}. A scan holds those of three calls, which bounds the buffers and the queue. */
     private static final int BUFFER_BYTES = 8 << 20;
 
-    private static final int MOST_BLOCKS = 16;
+    private static final int MOST_RANGES = 32;
+    private static final int LEAST_SHARE_BYTES = BUFFER_BYTES / MOST_RANGES / 2;
 
-    private static final ExecutorService READERS = Executors.newFixedThreadPool(
-            MOST_BLOCKS, Thread.ofPlatform().name("disk-", 0).daemon().factory());
     private static final Deque<ByteBuffer> SPARE = new ConcurrentLinkedDeque<>();
 
-    /** @param filled how many bytes of the buffer hold the file's, from the range's start */
-    private record Block(ByteRange range, ByteBuffer buffer, CompletableFuture<Integer> filled) {}
-
-    /** The blocks of one call, which lie in one buffer. Each is one read, since a virtual disk charges by the request. */
-    private record Fetch(@Nullable ByteBuffer buffer, List<Block> blocks) {
+    /** The ranges of one call, which share one buffer. */
+    private record Fetch(@Nullable ByteBuffer buffer, List<DirectRange> ranges) {
         static final Fetch NONE = new Fetch(null, List.of());
     }
 
@@ -76,45 +70,36 @@ final class DirectReads implements AutoCloseable {
         if (ranges.isEmpty()) {
             return ranges;
         }
+        List<ByteRange> merged = ByteRange.merged(ranges, Long.MAX_VALUE);
+        boolean fit = bytesFor(merged) <= BUFFER_BYTES;
+        // The columns of a large row group are read side by side, so each needs a part of the buffer.
+        List<ByteRange> largestFirst = (fit
+                        ? merged.stream()
+                        : ranges.stream().flatMap(range -> ByteRange.merged(List.of(range), Long.MAX_VALUE).stream()))
+                .sorted(Comparator.comparingLong(ByteRange::length).reversed())
+                .toList();
+        List<ByteRange> taken = largestFirst.subList(0, Math.min(MOST_RANGES, largestFirst.size()));
+        double part = (double) (BUFFER_BYTES - taken.size() * LEAST_SHARE_BYTES) / bytesFor(taken);
         ByteBuffer buffer = emptyBuffer();
         latest = new Fetch(buffer, new ArrayList<>());
-        List<ByteRange> left = new ArrayList<>();
         int used = 0;
-        for (ByteRange range : ByteRange.merged(ranges, Long.MAX_VALUE)) {
-            long at = range.start() / ALIGNMENT * ALIGNMENT;
-            long end = Math.ceilDiv(range.end(), ALIGNMENT) * ALIGNMENT;
-            if (used < BUFFER_BYTES && latest.blocks().size() < MOST_BLOCKS) {
-                int length = (int) Math.min(end - at, BUFFER_BYTES - used);
-                latest.blocks().add(start(new ByteRange(at, at + length), buffer.slice(used, length)));
-                at += length;
-                used += length;
-            }
-            if (at < end) {
-                left.add(new ByteRange(at, end));
-            }
+        for (ByteRange range : taken) {
+            long whole = DirectRange.bytesFor(range);
+            long share = LEAST_SHARE_BYTES + (long) (part * whole) / (2 * ALIGNMENT) * (2 * ALIGNMENT);
+            int length = (int) (fit ? whole : Math.min(whole, share));
+            latest.ranges().add(new DirectRange(channel, range, buffer.slice(used, length)));
+            used += length;
         }
-        return left;
+        return largestFirst.subList(taken.size(), largestFirst.size());
+    }
+
+    private static long bytesFor(List<ByteRange> ranges) {
+        return ranges.stream().mapToLong(DirectRange::bytesFor).sum();
     }
 
     private static ByteBuffer emptyBuffer() {
         ByteBuffer spare = SPARE.pollFirst();
         return spare != null ? spare : ReadAhead.hugePages(BUFFER_BYTES).asByteBuffer();
-    }
-
-    private Block start(ByteRange range, ByteBuffer buffer) {
-        return new Block(
-                range,
-                buffer,
-                CompletableFuture.supplyAsync(() -> fill(buffer, range), READERS)
-                        .exceptionally(_ -> 0));
-    }
-
-    private int fill(ByteBuffer buffer, ByteRange range) {
-        try {
-            return channel.read(buffer, range.start());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /**
@@ -123,26 +108,32 @@ final class DirectReads implements AutoCloseable {
      */
     long read(long offset, ByteBuffer target) {
         long at = offset;
-        for (Fetch fetch : List.of(earlier, latest)) {
-            for (Block block : fetch.blocks()) {
-                if (target.hasRemaining()
-                        && block.range().start() <= at
-                        && at < block.range().end()) {
-                    int from = (int) (at - block.range().start());
-                    int length = Math.min(target.remaining(), block.filled().join() - from);
-                    if (length > 0) {
-                        target.put(block.buffer().slice(from, length));
-                        at += length;
-                    }
-                }
-            }
+        for (long before = -1; target.hasRemaining() && at > before; ) {
+            before = at;
+            DirectRange holder = holderOf(at);
+            at = holder == null ? at : holder.read(at, target);
         }
         return at;
     }
 
-    /** A buffer cannot serve another read while the disk may still write to it. */
+    /** Each range runs a little into the next, to which those bytes belong. */
+    private @Nullable DirectRange holderOf(long offset) {
+        DirectRange holder = null;
+        for (Fetch fetch : List.of(earlier, latest)) {
+            for (DirectRange fetched : fetch.ranges()) {
+                ByteRange range = fetched.range();
+                if (range.start() <= offset
+                        && offset < range.end()
+                        && (holder == null || range.start() >= holder.range().start())) {
+                    holder = fetched;
+                }
+            }
+        }
+        return holder;
+    }
+
     private static void release(Fetch fetch) {
-        fetch.blocks().forEach(block -> block.filled().join());
+        fetch.ranges().forEach(DirectRange::awaitDisk);
         if (fetch.buffer() != null) {
             SPARE.addFirst(fetch.buffer());
         }

@@ -46,17 +46,36 @@ class DirectReadsTest extends InputFixture {
     }
 
     @Test
-    void whatDoesNotFitTheBufferIsLeftToTheCache() throws IOException {
+    void rangesBeyondTheBufferAreFetchedSideBySideAsTheyAreRead() throws IOException {
         Optional<DirectReads> opened = DirectReads.open(file);
         assumeTrue(opened.isPresent(), "this file system has no direct reads");
+        int[] bounds = {5, 20_005, 3_000_005, 4_000_005, 20_000_005};
         try (DirectReads direct = opened.get()) {
-            List<ByteRange> left =
-                    direct.expect(List.of(new ByteRange(0, 3_000_000), new ByteRange(4_000_000, content.length)));
-            assertThat(left).hasSize(1);
-            int fetchedEnd = (int) left.getFirst().start();
-            ByteBuffer target = ByteBuffer.allocate(content.length - 4_000_000);
-            assertThat(direct.read(4_000_000, target)).isEqualTo(fetchedEnd).isGreaterThan(9_000_000);
-            assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, 4_000_000, fetchedEnd - 4_000_000));
+            assertThat(direct.expect(IntStream.range(1, bounds.length)
+                            .mapToObj(end -> new ByteRange(bounds[end - 1], bounds[end]))
+                            .toList()))
+                    .isEmpty();
+            for (int part : new int[] {0, 1, 2, 8, 9}) {
+                for (int range = bounds.length - 2; range >= 0; range--) {
+                    int length = (bounds[range + 1] - bounds[range]) / 10;
+                    int start = bounds[range] + part * length;
+                    ByteBuffer target = ByteBuffer.allocate(length);
+                    assertThat(direct.read(start, target)).isEqualTo(start + length);
+                    assertThat(target.flip()).isEqualTo(ByteBuffer.wrap(content, start, length));
+                }
+            }
+        }
+    }
+
+    @Test
+    void theSmallestOfTooManyRangesAreLeftToTheCache() throws IOException {
+        Optional<DirectReads> opened = DirectReads.open(file);
+        assumeTrue(opened.isPresent(), "this file system has no direct reads");
+        List<ByteRange> ranges = IntStream.range(0, 34)
+                .mapToObj(i -> new ByteRange(i * 500_000L, i * 500_000L + 400_000 - i))
+                .toList();
+        try (DirectReads direct = opened.get()) {
+            assertThat(direct.expect(ranges)).extracting(ByteRange::start).containsExactly(16_000_000L, 16_500_000L);
         }
     }
 
