@@ -141,7 +141,7 @@ final class FieldEnds {
     }
 
     private int splitSlowly(int from) {
-        int next = splitter.split(text.bytes, from, text.filled, text.isLast(), 0);
+        int next = splitter.split(text.bytes, from, text.filled, text.isLast());
         fields = splitter.fields();
         fault = splitter.fault();
         if (fault == null && next != Splitter.INCOMPLETE) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.sql.Sql;
@@ -130,19 +129,14 @@ final class FirstLines {
         Splitter splitter = new Splitter(syntax);
         int next = start >= text.filled
                 ? Splitter.INCOMPLETE
-                : splitter.split(text.bytes, start, text.filled, text.isLast(), 0);
+                : splitter.split(text.bytes, start, text.filled, text.isLast());
         if (splitter.fault() != null) {
             return Optional.of(new Line(start, nextLine(start), syntax, List.of(), splitter.fault()));
         }
         if (next == Splitter.INCOMPLETE) {
             return Optional.empty();
         }
-        Field field = new Field(syntax);
-        field.text = text.bytes;
-        List<String> fields = IntStream.range(0, splitter.fields())
-                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
-                .toList();
-        return Optional.of(new Line(start, next, syntax, fields, null));
+        return Optional.of(new Line(start, next, syntax, splitter.texts(text.bytes), null));
     }
 
     /** The line as it stands, with its line break if it has one. */

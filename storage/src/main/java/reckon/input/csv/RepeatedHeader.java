@@ -28,12 +28,8 @@ final class RepeatedHeader {
     static List<String> namesOf(CsvDialect dialect) {
         Splitter splitter = new Splitter(dialect.syntax());
         TextBuffer line = new TextBuffer(new CsvFile.Head(dialect.header().getBytes(UTF_8), 1), 0);
-        Field field = new Field(dialect.syntax());
-        field.text = line.bytes;
-        splitter.split(line.bytes, 0, line.filled, true, 0);
-        return IntStream.range(0, dialect.header().isEmpty() ? 0 : splitter.fields())
-                .mapToObj(i -> field.at(splitter.start(i), splitter.end(i)).toString())
-                .toList();
+        splitter.split(line.bytes, 0, line.filled, true);
+        return dialect.header().isEmpty() ? List.of() : splitter.texts(line.bytes);
     }
 
     /** It is asked of every record, and so makes no text. */

@@ -3,6 +3,8 @@ package reckon.input.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where the fields of one record end, a byte at a time. It alone says what a record is. */
@@ -29,12 +31,21 @@ final class Splitter {
         comment = syntax.comment();
     }
 
-    int start(int field) {
+    private int start(int field) {
         return marks[field] + delimiter.length;
     }
 
     int end(int field) {
         return marks[field + 1];
+    }
+
+    /** The contents of the last record's fields. */
+    List<String> texts(byte[] text) {
+        Field field = new Field(syntax);
+        field.text = text;
+        return IntStream.range(0, fields)
+                .mapToObj(i -> field.at(start(i), end(i)).toString())
+                .toList();
     }
 
     /** How many the last record has. */
@@ -53,7 +64,7 @@ final class Splitter {
      *
      * @param last whether no text follows {@code to}. Then it ends in a line feed.
      */
-    int split(byte[] text, int from, int to, boolean last, int firstMark) {
+    int split(byte[] text, int from, int to, boolean last) {
         fault = null;
         int next = record(text, from, to);
         if (fault == null && (next == INCOMPLETE ? to : next) - from > syntax.maxLineBytes()) {

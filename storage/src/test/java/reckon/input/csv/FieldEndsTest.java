@@ -90,7 +90,7 @@ class FieldEndsTest {
         List<Runnable> fieldChecks = new ArrayList<>();
         for (int next = 0; next != Splitter.INCOMPLETE && next < text.filled; ) {
             int from = next;
-            next = plain.split(text.bytes, from, text.filled, text.isLast(), 0);
+            next = plain.split(text.bytes, from, text.filled, text.isLast());
             assertThat(quick.split(from)).as("seed %d", seed).isEqualTo(next);
             assertThat(quick.fault()).as("seed %d", seed).isEqualTo(plain.fault());
             if (plain.fault() == null && next != Splitter.INCOMPLETE) {
