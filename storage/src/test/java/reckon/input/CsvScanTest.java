@@ -7,6 +7,7 @@ import static reckon.input.RandomCsv.gzip;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +33,27 @@ class CsvScanTest extends InputFixture {
         input.assertReadsAsStock("a.csv", "types", "{kg: 'DECIMAL(9,3)', id: 'SMALLINT', big: 'DECIMAL(30,1)'}");
         input.assertReadsAsStock("a.csv", "all_varchar", "true");
         input.assertReadsAsStock("a.csv", "strict_mode", "true");
+    }
+
+    /** A column's words are numbered while they are few and short, and else read one by one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void wordsThatDifferInOneByteAreToldApart(int seed) throws Exception {
+        Random random = new Random(seed);
+        List<String> words = new ArrayList<>(List.of("", "\"\"", "NA", "\"NA\"", "Köln", "\"a\"\"b\""));
+        for (int length = 1; length < 24 + seed % 2; length++) {
+            words.add("x".repeat(length) + "y");
+            words.add(random.nextBoolean() ? "x".repeat(length) : '"' + "x".repeat(length - 1) + '"');
+        }
+        StringBuilder text = new StringBuilder("word,late,id\n");
+        for (int row = 0; row < 40_000; row++) {
+            String late = row < 30_000 ? (seed > 2 ? "" : "same") : "w" + row;
+            text.append(words.get(random.nextInt(words.size())) + "," + late + "," + row + "\n");
+        }
+        input.write("a.csv", text.toString());
+        input.assertReadsAsStock("a.csv", "nullstr", "['', 'NA']", "types", "{late: 'VARCHAR'}");
+        input.write("b.csv", ("word,id\n" + "x,1\n".repeat(40_000) + "Köln,2\n").getBytes(ISO_8859_1));
+        assertFails(DATA, () -> input.scan(input.pin("b.csv")), "b.csv: line 40002", "encoding");
     }
 
     @Test

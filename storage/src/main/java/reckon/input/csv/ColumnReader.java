@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Memory;
@@ -30,6 +31,7 @@ final class ColumnReader {
         void add(int row, BadRecord record);
     }
 
+    private static final int LEAST_ROWS_OF_WORDS = 256;
     private static final int MAX_GUESS_BYTES = 64;
 
     private final Records records;
@@ -38,6 +40,8 @@ final class ColumnReader {
     private final Type type;
     private final TextType textType;
     private final Queries queries;
+    private @Nullable FewWords fewWords;
+    private boolean hasManyWords;
     /** A guess, from the last window. */
     private int bytesPerText = 8;
 
@@ -53,7 +57,8 @@ final class ColumnReader {
     Vector read(int[] rows, int count, Misfits misfits) {
         records.locate(rows, count, position);
         if (type.equals(Type.VARCHAR)) {
-            return texts(rows, count, misfits);
+            Vector words = count < LEAST_ROWS_OF_WORDS ? null : words(count);
+            return words == null ? texts(rows, count, misfits) : words;
         }
         long[] values = new long[count];
         boolean[] nulls = null;
@@ -75,6 +80,16 @@ final class ColumnReader {
         }
         Vector.Longs usual = new Vector.Longs(values, nulls);
         return allUsual ? usual : withUnusual(rows, usual, misfits);
+    }
+
+    private @Nullable Vector words(int count) {
+        if (hasManyWords) {
+            return null;
+        }
+        fewWords = fewWords == null ? new FewWords() : fewWords;
+        Vector words = fewWords.read(records, count, column.neverNull());
+        hasManyWords = words == null;
+        return words;
     }
 
     private Vector texts(int[] rows, int count, Misfits misfits) {

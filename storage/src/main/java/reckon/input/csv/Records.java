@@ -201,6 +201,13 @@ final class Records {
         return unlessNull(field.at(fieldStarts[index], fieldEnds[index]), neverNull);
     }
 
+    /** With its quotes and padding. */
+    Field asWritten(int index) {
+        field.start = fieldStarts[index];
+        field.end = fieldEnds[index];
+        return field;
+    }
+
     private @Nullable Field unlessNull(Field found, boolean neverNull) {
         return found.end - found.start <= longestNull && (found.isMissing() || (!neverNull && isNull())) ? null : found;
     }
