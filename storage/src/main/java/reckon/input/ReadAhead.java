@@ -22,6 +22,9 @@ final class ReadAhead {
     /** Linux reads no more for one call than a device's read-ahead window, which may be this small. */
     private static final int STEP_BYTES = 128 << 10;
 
+    /** Advice on what is cached already costs a third as much as reading it, so one byte of a long range is tried first. */
+    private static final int LEAST_PROBED_BYTES = 1 << 20;
+
     private static final long MAX_BYTES = 64 << 20;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
 
@@ -35,6 +38,9 @@ final class ReadAhead {
         static final MethodHandle CLOSE = of("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle ADVISE =
                 of("posix_fadvise", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+        static final int NO_WAIT = 8;
+        static final MethodHandle READ =
+                of("preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
         static final MethodHandle ALLOCATE = of("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG));
         static final MethodHandle ADVISE_MEMORY =
                 of("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
@@ -67,6 +73,11 @@ final class ReadAhead {
         }
     }
 
+    private static boolean isCached(int descriptor, long offset, Arena arena) throws Throwable {
+        MemorySegment oneByte = arena.allocateFrom(JAVA_LONG, arena.allocate(1).address(), 1);
+        return (long) Calls.READ.invokeExact(descriptor, oneByte, 1, offset, Calls.NO_WAIT) == 1;
+    }
+
     /** It is only advice, so a failure is left for the read itself to meet. */
     static void request(Path file, List<ByteRange> ranges) {
         if (!AVAILABLE || ranges.isEmpty()) {
@@ -80,6 +91,10 @@ final class ReadAhead {
             }
             for (ByteRange range : ranges) {
                 long end = Math.min(range.end(), range.start() + MAX_BYTES / ranges.size() + (4 << 20));
+                if (end - range.start() > LEAST_PROBED_BYTES
+                        && isCached(descriptor, (range.start() + end) / 2, arena)) {
+                    continue;
+                }
                 for (long at = range.start(); at < end; at += STEP_BYTES) {
                     int _ = (int)
                             Calls.ADVISE.invokeExact(descriptor, at, Math.min(STEP_BYTES, end - at), Calls.WILL_NEED);
