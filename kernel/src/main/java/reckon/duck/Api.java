@@ -2,21 +2,11 @@ package reckon.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
-import java.util.Locale;
+import reckon.sql.NativeCalls;
 
-/**
- * The functions of DuckDB's C API that are used, each named as in {@code duckdb.h} without its prefix.
- *
- * <p>They take at most four integers or pointers, which every supported platform passes in registers. So one method
- * handle calls them all, and a process compiles one stub where it would compile dozens. Unused arguments are ignored,
- * and the result of a function that has none is meaningless.
- */
+/** The functions of DuckDB's C API that are used, each named as in {@code duckdb.h} without its prefix. */
 enum Api {
     ARRAY_TYPE_ARRAY_SIZE,
     ARRAY_TYPE_CHILD_TYPE,
@@ -81,28 +71,11 @@ enum Api {
     /** The rows of one of DuckDB's chunks. */
     static final int CHUNK_ROWS = 2048;
 
-    /** {@code duckdb_result}, which is opaque but has to be allocated and passed by value. */
-    static final MemoryLayout RESULT = MemoryLayout.structLayout(MemoryLayout.sequenceLayout(6, JAVA_LONG));
-
-    /** All of native memory, so that a pointer is an offset and needs no object. */
-    static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
-    private static final MethodHandle IN_REGISTERS = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle WITH_RESULT =
-            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, RESULT));
+    static final MemoryLayout RESULT = NativeCalls.RESULT;
+    static final MemorySegment MEMORY = NativeCalls.MEMORY;
 
     @SuppressWarnings("ImmutableEnumChecker") // An address of length zero.
-    private final MemorySegment function = Library.SYMBOLS.findOrThrow("duckdb_" + name().toLowerCase(Locale.ROOT));
-
-    private static final class Library {
-        static final SymbolLookup SYMBOLS = load();
-
-        private static SymbolLookup load() {
-            System.loadLibrary("duckdb_java");
-            return SymbolLookup.loaderLookup();
-        }
-    }
+    private final MemorySegment function = NativeCalls.function(name());
 
     /** Whether a {@code duckdb_state}, of which only the low half is defined, is an error. */
     static boolean failed(long state) {
@@ -128,18 +101,10 @@ enum Api {
     }
 
     long call(long first, long second, long third, long fourth) {
-        try {
-            return (long) IN_REGISTERS.invokeExact(function, first, second, third, fourth);
-        } catch (Throwable e) {
-            throw new IllegalStateException("Could not call " + this, e);
-        }
+        return NativeCalls.call(function, first, second, third, fourth);
     }
 
     long callWithResult(MemorySegment result) {
-        try {
-            return (long) WITH_RESULT.invokeExact(function, result);
-        } catch (Throwable e) {
-            throw new IllegalStateException("Could not call " + this, e);
-        }
+        return NativeCalls.callWithResult(function, result);
     }
 }

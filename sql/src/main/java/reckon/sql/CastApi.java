@@ -2,18 +2,12 @@ package reckon.sql;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.Locale;
 import org.duckdb.DuckDBConnection;
 
 /** What {@link StrictCasts} needs of DuckDB's C API, each function named as in {@code duckdb.h} without its prefix. */
@@ -41,23 +35,11 @@ enum CastApi {
     VECTOR_GET_DATA,
     VECTOR_GET_VALIDITY;
 
-    /** {@code duckdb_result}. */
-    static final MemoryLayout RESULT = MemoryLayout.structLayout(MemoryLayout.sequenceLayout(6, JAVA_LONG));
-
-    static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-
     /** The place of the connection in the driver's {@code ConnectionHolder}. The driver's version is pinned. */
     private static final long CONNECTION_OFFSET = 16;
 
-    private static final MethodHandle IN_REGISTERS = Linker.nativeLinker()
-            .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle WITH_RESULT =
-            Linker.nativeLinker().downcallHandle(FunctionDescriptor.of(JAVA_LONG, RESULT));
-
-    /** The driver has loaded the library by the time that there is a connection. */
     @SuppressWarnings("ImmutableEnumChecker") // An address of length zero.
-    private final MemorySegment function =
-            SymbolLookup.loaderLookup().findOrThrow("duckdb_" + name().toLowerCase(Locale.ROOT));
+    private final MemorySegment function = NativeCalls.function(name());
 
     /** The driver can register scalar and table functions but no casts, and does not give out its handle. */
     static long handleOf(Connection connection) {
@@ -65,27 +47,20 @@ enum CastApi {
             Field holder = DuckDBConnection.class.getDeclaredField("connRef");
             holder.setAccessible(true);
             ByteBuffer buffer = (ByteBuffer) holder.get(connection.unwrap(DuckDBConnection.class));
-            return MEMORY.get(JAVA_LONG, MemorySegment.ofBuffer(buffer).address() + CONNECTION_OFFSET);
+            return NativeCalls.MEMORY.get(
+                    JAVA_LONG, MemorySegment.ofBuffer(buffer).address() + CONNECTION_OFFSET);
         } catch (ReflectiveOperationException | SQLException e) {
             throw new IllegalStateException("this is not the DuckDB driver that Reckon was built with", e);
         }
     }
 
-    /** Up to four integers or pointers. Of the result, only as many bits count as the function's type has. */
+    /** Up to four integers or pointers. */
     long call(long... arguments) {
         long[] all = Arrays.copyOf(arguments, 4);
-        try {
-            return (long) IN_REGISTERS.invokeExact(function, all[0], all[1], all[2], all[3]);
-        } catch (Throwable e) {
-            throw new IllegalStateException("Could not call " + this, e);
-        }
+        return NativeCalls.call(function, all[0], all[1], all[2], all[3]);
     }
 
     long callWithResult(MemorySegment result) {
-        try {
-            return (long) WITH_RESULT.invokeExact(function, result);
-        } catch (Throwable e) {
-            throw new IllegalStateException("Could not call " + this, e);
-        }
+        return NativeCalls.callWithResult(function, result);
     }
 }

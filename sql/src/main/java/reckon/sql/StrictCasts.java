@@ -58,7 +58,7 @@ record StrictCasts(
         long connection = CastApi.handleOf(database);
         String nulls = "SELECT " + Sql.commas(TARGETS, name -> "NULL::" + name) + ", NULL::VARCHAR";
         try (Arena arena = Arena.ofConfined()) {
-            long types = arena.allocate(CastApi.RESULT).address();
+            long types = arena.allocate(NativeCalls.RESULT).address();
             require(CastApi.QUERY.call(connection, arena.allocateFrom(nulls).address(), types));
             long text = CastApi.COLUMN_LOGICAL_TYPE.call(types, TARGETS.size());
             for (int index = 0; index < TARGETS.size(); index++) {
@@ -146,7 +146,7 @@ record StrictCasts(
             boolean isNull = (byte) CastApi.VALIDITY_ROW_IS_VALID.call(validity, row) == 0;
             switch (isNull ? new Outcome.Failure(failure) : cast(textAt(texts + row * STRING_BYTES), type)) {
                 case Outcome.Value(MemorySegment bytes) ->
-                    CastApi.MEMORY.asSlice(values + row * bytes.byteSize()).copyFrom(bytes);
+                    NativeCalls.MEMORY.asSlice(values + row * bytes.byteSize()).copyFrom(bytes);
                 case Outcome.Failure(String message) -> {
                     // This makes the row NULL, and only what is returned makes it an error.
                     failure = failure.isEmpty() ? message : failure;
@@ -159,8 +159,8 @@ record StrictCasts(
     }
 
     private static String textAt(long string) {
-        MemorySegment bytes =
-                CastApi.MEMORY.asSlice(CastApi.STRING_T_DATA.call(string), CastApi.MEMORY.get(JAVA_INT, string));
+        MemorySegment bytes = NativeCalls.MEMORY.asSlice(
+                CastApi.STRING_T_DATA.call(string), NativeCalls.MEMORY.get(JAVA_INT, string));
         return new String(bytes.toArray(JAVA_BYTE), UTF_8);
     }
 
@@ -182,15 +182,15 @@ record StrictCasts(
 
     private Outcome ask(String sql, int bytes) {
         try (Arena arena = Arena.ofConfined()) {
-            MemorySegment result = arena.allocate(CastApi.RESULT);
+            MemorySegment result = arena.allocate(NativeCalls.RESULT);
             try {
                 if ((int) CastApi.QUERY.call(ordinary, arena.allocateFrom(sql).address(), result.address()) != 0) {
-                    String message = CastApi.MEMORY.getString(CastApi.RESULT_ERROR.call(result.address()));
+                    String message = NativeCalls.MEMORY.getString(CastApi.RESULT_ERROR.call(result.address()));
                     return new Outcome.Failure(message.replaceAll("(?s)^Conversion Error: |\n+LINE \\d+:.*", ""));
                 }
                 long chunk = CastApi.FETCH_CHUNK.callWithResult(result);
                 long data = CastApi.VECTOR_GET_DATA.call(CastApi.DATA_CHUNK_GET_VECTOR.call(chunk, 0));
-                byte[] value = CastApi.MEMORY.asSlice(data, bytes).toArray(JAVA_BYTE);
+                byte[] value = NativeCalls.MEMORY.asSlice(data, bytes).toArray(JAVA_BYTE);
                 destroy(CastApi.DESTROY_DATA_CHUNK, chunk, arena);
                 return new Outcome.Value(MemorySegment.ofArray(value));
             } finally {
