@@ -3,7 +3,6 @@ package reckon.input.csv;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -22,11 +21,14 @@ public final class ColumnTypes {
     private static final Pattern LABEL = Pattern.compile("\\s*\\p{L}{3,}+([ :.].*)?");
 
     /** A single letter is a code. */
-    private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*|#DIV/0!");
+    private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*");
 
-    /** A number that needs an option, or has more than digits: 12,50, (45.10) or $5. */
+    /** A number that needs an option, or has more than digits: 12,50, (45.10), $5 or 5 kg. */
     private static final Pattern AMOUNT = Pattern.compile(
-            "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?\\h?[-)%\\p{Sc}]?");
+            "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?(\\h?[-)%\\p{Sc}]|\\h\\p{L}{1,4})?");
+
+    /** Among fewer numbers, a text such as 12a shows that they are codes too. */
+    private static final int VALUES_FOR_AN_ODD_ONE = 10;
 
     /** These show the type of most columns, and the others need only be compared with it. */
     private static final int FIRST_VALUES = 32;
@@ -52,13 +54,10 @@ public final class ColumnTypes {
     private Layout layout() {
         List<Layout.Field> fields = new ArrayList<>();
         for (CsvColumn column : dialect.columns()) {
-            Optional<Type> declared = options.names().declaredType(column.name(), fields.size());
-            fields.add(
-                    declared.isPresent()
-                                    || options.names().isComplete()
-                                    || options.candidates().isEmpty()
-                            ? new Layout.Field(column.name(), declared.orElse(Type.VARCHAR), 1, 0, null, null)
-                            : detect(column, fields.size()));
+            int position = fields.size();
+            fields.add(options.fixedType(column, position)
+                    .map(type -> new Layout.Field(column.name(), type, 1, 0, null, null))
+                    .orElseGet(() -> detect(column, position)));
         }
         return new Layout(fields, new TreeMap<>(), dialect);
     }
@@ -68,20 +67,15 @@ public final class ColumnTypes {
                 .limit(Math.min(FIRST_VALUES, options.sampleRows()))
                 .toList();
         if (first.isEmpty()) {
-            return new Layout.Field(
-                    column.name(),
-                    Type.VARCHAR,
-                    0,
-                    0,
-                    null,
-                    new TextReason(Content.NOTHING, path + " has no value in it"));
+            TextReason empty = new TextReason(Content.NOTHING, path + " has no value in it");
+            return new Layout.Field(column.name(), Type.VARCHAR, 0, 0, null, empty);
         }
         // Dates whose order is open are dates all the same, and a scan asks for their format.
         DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
         TypeDetection detection = new TypeDetection(
                 column.spelling().with(order == DayOrder.UNKNOWN ? DayOrder.DAY_FIRST : order), options.candidates());
         boolean mayHaveBadRows =
-                storesRejects() || (position == 0 && dialect.columns().size() > 1);
+                options.storesRejects() || (position == 0 && dialect.columns().size() > 1);
         Type guess = detection.typeOf(first);
         boolean settled = guess.equals(Type.VARCHAR)
                 ? !mayHaveBadRows && first.stream().distinct().count() > 1
@@ -92,7 +86,7 @@ public final class ColumnTypes {
         Type type = detection.typeOf(all);
         if (type.equals(Type.VARCHAR) && mayHaveBadRows) {
             Predicate<String> isBad =
-                    text -> (storesRejects() || LABEL.matcher(text).matches()) && !detection.isValue(text);
+                    text -> (options.storesRejects() || LABEL.matcher(text).matches()) && !detection.isValue(text);
             List<String> good = all.stream().filter(isBad.negate()).toList();
             // A few bad rows, or a line of totals, must be found by the scan instead of turning the column into text.
             type = good.size() * 2 >= all.size() ? detection.typeOf(good) : type;
@@ -107,6 +101,7 @@ public final class ColumnTypes {
         int words = 0;
         int amounts = 0;
         int values = 0;
+        int odd = 0;
         for (String text : new HashSet<>(texts)) {
             if (WORD.matcher(text).matches()) {
                 words++;
@@ -114,15 +109,16 @@ public final class ColumnTypes {
                 values++;
             } else if (AMOUNT.matcher(text).matches()) {
                 amounts++;
-            } else {
+            } else if (detection.isValue(text)) {
                 return Content.CODES;
+            } else {
+                odd++;
             }
         }
-        return words > values + amounts ? Content.WORDS : words + amounts > 0 ? Content.VALUES : Content.CODES;
-    }
-
-    private boolean storesRejects() {
-        return options.rules().rejects() != CsvDialect.Rejects.FAIL;
+        if (words + amounts + odd == 0 || odd * VALUES_FOR_AN_ODD_ONE > values + amounts) {
+            return Content.CODES;
+        }
+        return words > values + amounts ? Content.WORDS : Content.VALUES;
     }
 
     private String place(String text, int position) {

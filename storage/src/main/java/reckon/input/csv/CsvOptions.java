@@ -81,6 +81,16 @@ public record CsvOptions(
         return sampleRows > DEFAULT_SAMPLE_ROWS;
     }
 
+    boolean storesRejects() {
+        return rules.rejects() != CsvDialect.Rejects.FAIL;
+    }
+
+    /** Empty if the column's values are to show it. */
+    Optional<Type> fixedType(CsvColumn column, int position) {
+        return names.declaredType(column.name(), position)
+                .or(() -> Optional.of(Type.VARCHAR).filter(_ -> names.isComplete() || candidates.isEmpty()));
+    }
+
     private static List<String> delimiters(ReadOptions given) {
         if (!given.has("delim") && given.flag("auto_detect", true)) {
             return List.of(",", ";", "\t", "|");

@@ -29,7 +29,9 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                 CsvDialect dialect = found.get();
                 HeadRecords records = new HeadRecords(head, dialect, dialect.firstRecord());
                 if (records.lines() >= ENOUGH_ROWS || head.isWhole() || bytes >= MAX_HEAD_BYTES) {
-                    checkIsData(head, dialect, records);
+                    if (options.storesRejects() && head.isWhole()) {
+                        checkIsData(dialect, records);
+                    }
                     DottedThousands.check(records, dialect, options);
                     boolean cut = file.isPlain() && dialect.canBeCut();
                     return new CsvOutline(
@@ -44,10 +46,8 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
     }
 
     /** Else an error page would be one reject, and its depot would go unbilled. */
-    private static void checkIsData(CsvFile.Head head, CsvDialect dialect, HeadRecords records) {
-        boolean nothingFits =
-                head.isWhole() && dialect.header().isEmpty() && records.rows() == 0 && records.lines() > 0;
-        if (nothingFits && dialect.rules().rejects() != CsvDialect.Rejects.FAIL) {
+    private static void checkIsData(CsvDialect dialect, HeadRecords records) {
+        if (dialect.header().isEmpty() && records.rows() == 0 && records.lines() > 0) {
             throw new ReckonException(
                     DATA,
                     "it has neither a header nor a line of " + dialect.columns().size() + " fields.");
