@@ -4,9 +4,15 @@ import java.util.Arrays;
 
 /** The bytes of the page that is being written. */
 final class PageOutput extends ByteOutput {
+    private static final int PROBED_VALUES = 24;
+    /** Runs of this length cost less than a bit a value, and little time. */
+    private static final int LEAST_MEAN_RUN = 24;
+
     private final byte[] letterCodes = new byte[256];
     private final byte[] alphabet = new byte[Pages.MAX_ALPHABET];
     private int letters;
+    private long[] runValues = {};
+    private long[] runLengths = {};
 
     /** All that was written, with room for a reader to load eight bytes from the last one. It then starts anew. */
     byte[] take() {
@@ -93,6 +99,47 @@ final class PageOutput extends ByteOutput {
     }
 
     void writeNumbers(long[] values, int from, int count) {
+        int runs = count < PROBED_VALUES ? 0 : findRuns(values, from, count);
+        if (runs == 0) {
+            writePacked(values, from, count);
+        } else if (runs == 1) {
+            writePacked(runValues, 0, 1);
+        } else {
+            unsigned(Pages.RUNS);
+            unsigned(runs);
+            writePacked(runValues, 0, runs);
+            writePacked(runLengths, 0, runs);
+        }
+    }
+
+    /** Returns 0 unless they are few. Most columns show that within their first values. */
+    private int findRuns(long[] values, int from, int count) {
+        int changes = 0;
+        for (int i = from + 1; i < from + PROBED_VALUES; i++) {
+            changes += values[i] == values[i - 1] ? 0 : 1;
+        }
+        int most = count / LEAST_MEAN_RUN;
+        if (changes > PROBED_VALUES / 4) {
+            return 0;
+        }
+        if (runValues.length < most) {
+            runValues = new long[2 * most];
+            runLengths = new long[2 * most];
+        }
+        int runs = 0;
+        for (int at = from, end = from + count; at < end; runs++) {
+            if (runs == most) {
+                return 0;
+            }
+            runValues[runs] = values[at];
+            int repeats = Arrays.mismatch(values, at, end - 1, values, at + 1, end);
+            runLengths[runs] = repeats < 0 ? end - at : repeats + 1;
+            at += (int) runLengths[runs];
+        }
+        return runs;
+    }
+
+    private void writePacked(long[] values, int from, int count) {
         long lowest = count == 0 ? 0 : values[from];
         long highest = lowest;
         for (int i = from; i < from + count; i++) {

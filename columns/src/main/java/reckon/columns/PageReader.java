@@ -46,12 +46,7 @@ final class PageReader {
             var _ = readVector(rows);
             return;
         }
-        int present = rows;
-        if ((readCount() & Pages.HAS_NULLS) != 0) {
-            for (int end = at + (rows + 7) / 8; at < end; at++) {
-                present -= Integer.bitCount(page[at] & 0xFF);
-            }
-        }
+        int present = (readCount() & Pages.HAS_NULLS) == 0 ? rows : skipFlags(rows);
         if (form != Pages.BYTES) {
             skipNumbers(form == Pages.LONGS ? present : rows);
         }
@@ -77,21 +72,24 @@ final class PageReader {
      */
     void readChosenLongs(int rows, Chosen chosen, long[] values, boolean @Nullable [] nulls) {
         if ((readCount() & Pages.HAS_NULLS) == 0) {
-            readChosenNumbers(chosen, values);
+            readChosenNumbers(rows, chosen, values);
             return;
         }
         boolean[] missing = Objects.requireNonNull(nulls);
         int[] places = new int[chosen.to() - chosen.from()];
-        placeAmongPresent(rows, chosen, places, missing);
+        int count = placeAmongPresent(rows, chosen, places, missing);
         long[] present = new long[places.length];
-        readChosenNumbers(new Chosen(places, 0, places.length, 0), present);
+        readChosenNumbers(count, new Chosen(places, 0, places.length, 0), present);
         for (int i = 0; i < present.length; i++) {
             values[chosen.from() + i] = present[i] & (missing[chosen.from() + i] ? 0 : -1);
         }
     }
 
-    /** Reads the flags. A NULL gets place 0, which can be read even where no value is present, as then no bit is. */
-    private void placeAmongPresent(int rows, Chosen chosen, int[] places, boolean[] nulls) {
+    /**
+     * Reads the flags, and returns how many values are present. A NULL gets place 0, which can be read even where none
+     * is, as then no bit is.
+     */
+    private int placeAmongPresent(int rows, Chosen chosen, int[] places, boolean[] nulls) {
         int[] nullsBefore = new int[Math.ceilDiv(rows, Long.SIZE)];
         for (int word = 1; word < nullsBefore.length; word++) {
             nullsBefore[word] =
@@ -103,10 +101,27 @@ final class PageReader {
             nulls[chosen.from() + i] = upToRow < 0;
             places[i] = (row - nullsBefore[row >>> 6] - Long.bitCount(upToRow)) & ~(int) (upToRow >> 63);
         }
-        at += (rows + 7) / 8;
+        return skipFlags(rows);
     }
 
-    private void readChosenNumbers(Chosen chosen, long[] values) {
+    /** Returns how many are not set. */
+    private int skipFlags(int count) {
+        int present = count;
+        for (int end = at + (count + 7) / 8; at < end; at++) {
+            present -= Integer.bitCount(page[at] & 0xFF);
+        }
+        return present;
+    }
+
+    private void readChosenNumbers(int count, Chosen chosen, long[] values) {
+        if (page[at] == Pages.RUNS) {
+            long[] all = new long[count];
+            readNumbers(all, 0, count);
+            for (int i = chosen.from(); i < chosen.to(); i++) {
+                values[i] = all[chosen.positions()[i] - chosen.firstRow()];
+            }
+            return;
+        }
         int bits = readCount();
         long base = readSigned();
         if (bits == 0) {
@@ -157,8 +172,11 @@ final class PageReader {
 
     private void skipNumbers(int count) {
         int bits = readCount();
-        readUnsigned();
-        if (bits > 0) {
+        long baseOrRuns = readUnsigned();
+        if (bits == Pages.RUNS) {
+            skipNumbers((int) baseOrRuns);
+            skipNumbers((int) baseOrRuns);
+        } else if (bits > 0) {
             readUnsigned();
             at += (int) (((long) bits * count + 7) >>> 3);
         }
@@ -286,11 +304,22 @@ final class PageReader {
 
     private void readNumbers(long[] values, int first, int count) {
         int bits = readCount();
-        long base = readSigned();
-        if (bits == 0) {
-            Arrays.fill(values, first, first + count, base);
+        if (bits == Pages.RUNS) {
+            readRuns(values, first);
+        } else if (bits == 0) {
+            Arrays.fill(values, first, first + count, readSigned());
         } else {
-            unpack(values, first, first + count, base, readUnsigned(), bits);
+            unpack(values, first, first + count, readSigned(), readUnsigned(), bits);
+        }
+    }
+
+    private void readRuns(long[] values, int first) {
+        int count = readCount();
+        long[] runs = new long[2 * count];
+        readNumbers(runs, 0, count);
+        readNumbers(runs, count, count);
+        for (int run = 0, row = first; run < count; row += (int) runs[count + run++]) {
+            Arrays.fill(values, row, row + (int) runs[count + run], runs[run]);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Iterator;
  * content = numbers | numbers numbers | strings | numbers, words, strings | numbers, vector | fields, vector...
  * strings = numbers (the lengths), size of the alphabet, (alphabet, four bits for each byte | bytes)
  * numbers = bits, base, [divisor, (value - base) / divisor for each value, in that many bits]
+ *         | RUNS, their count, numbers (their values), numbers (their lengths)
  * </pre>
  *
  * Counts are variable-length integers. The numbers of a column leave out its NULLs.
@@ -28,6 +29,9 @@ public final class Pages {
 
     /** Wider numbers take all 64 bits, so that any number can be read with one load. */
     static final int MAX_PACKED_BITS = 56;
+
+    /** In place of the bits, for numbers that repeat: a sorted key, a file's constant, or a usual value. */
+    static final int RUNS = Long.SIZE + 1;
 
     /** Strings that use no more different bytes than this, such as hexadecimal ids, are packed two bytes to one. */
     static final int MAX_ALPHABET = 16;
