@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,10 @@ final class HashJoin implements BatchStream {
     private final Canonical keys;
     private final int[] leftKept;
     private final Batch rightKept;
+
+    /** The kept left columns that stand in for right keys which the table lacks. */
+    private final int[] copiedKeys;
+
     private final List<Rel.JoinKey> keyPairs;
     private final int[] outputOrder;
 
@@ -41,7 +46,11 @@ final class HashJoin implements BatchStream {
         this.left = left;
         this.keyPairs = join.keys();
         this.keys = new Canonical(join.leftKeys(), leftLayout);
-        List<Column> fromLeft = Layouts.only(leftLayout, wanted);
+        List<Column> rightKeys = Lists.filter(
+                Layouts.only(join.right().columns(), wanted), column -> !Layouts.contains(table.layout(), column));
+        List<Column> equalKeys = Layouts.corresponding(rightKeys, join.rightKeys(), join.leftKeys());
+        List<Column> fromLeft = Layouts.only(leftLayout, Layouts.union(wanted, equalKeys));
+        this.copiedKeys = Batches.positions(equalKeys, fromLeft);
         List<Column> fromRight = Layouts.only(table.layout(), wanted);
         this.leftKept = Batches.positions(fromLeft, leftLayout);
         // Gathering NULLs needs a row to exist.
@@ -53,7 +62,7 @@ final class HashJoin implements BatchStream {
                                 .toList())
                 : Batches.pick(table.rows(), Batches.positions(fromRight, table.layout()));
         List<Column> added =
-                kind == JoinKind.MARK ? Stream.ofNullable(join.mark()).toList() : fromRight;
+                kind == JoinKind.MARK ? Stream.ofNullable(join.mark()).toList() : Lists.join(fromRight, rightKeys);
         this.outputOrder = Batches.positions(wanted, Lists.join(fromLeft, added));
     }
 
@@ -108,13 +117,17 @@ final class HashJoin implements BatchStream {
 
     /** Moves the kept rows' matches to the front. */
     private Batch keep(boolean matched) {
+        if (matched && !anyMissing(matches, matches.length)) {
+            return probes;
+        }
         int[] rows = new int[matches.length];
+        int unwanted = matched ? 1 : 0;
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             int match = matches[row];
             rows[count] = row;
             matches[count] = match;
-            count += (match != KeyTable.NONE) == matched ? 1 : 0;
+            count += (match >>> 31) ^ unwanted;
         }
         return Deferred.select(probes, rows, count);
     }
@@ -139,14 +152,31 @@ final class HashJoin implements BatchStream {
 
     private Batch withRight(Batch leftRows, int[] rightRows) {
         int count = leftRows.rows();
-        boolean anyMissing =
-                kind == JoinKind.LEFT && Arrays.stream(rightRows, 0, count).anyMatch(row -> row < 0);
-        return Batches.extend(
-                leftRows,
-                rightKept.vectors().stream()
-                        .map(vector -> anyMissing
-                                ? Vectors.gatherOrNull(vector, rightRows, count)
-                                : Vectors.gather(vector, rightRows, count))
-                        .toList());
+        boolean anyMissing = kind == JoinKind.LEFT && anyMissing(rightRows, count);
+        List<Vector> added = new ArrayList<>();
+        for (Vector vector : rightKept.vectors()) {
+            added.add(
+                    anyMissing
+                            ? Vectors.gatherOrNull(vector, rightRows, count)
+                            : Vectors.gather(vector, rightRows, count));
+        }
+        for (int key : copiedKeys) {
+            added.add(anyMissing ? whereMatched(leftRows.vector(key), rightRows, count) : leftRows.vector(key));
+        }
+        return Batches.extend(leftRows, added);
+    }
+
+    private static boolean anyMissing(int[] matches, int count) {
+        int signs = 0;
+        for (int i = 0; i < count; i++) {
+            signs |= matches[i];
+        }
+        return signs < 0;
+    }
+
+    private static Vector whereMatched(Vector left, int[] rightRows, int count) {
+        int[] rows = new int[count];
+        Arrays.setAll(rows, row -> rightRows[row] < 0 ? KeyTable.NONE : row);
+        return Vectors.gatherOrNull(left, rows, count);
     }
 }

@@ -5,10 +5,16 @@ import java.util.Optional;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.KeyTable;
 import reckon.columns.Vector;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 
-/** The right side of a join, found by its keys. It never changes, so several tasks may probe it at once. */
+/**
+ * The right side of a join, found by its keys. It never changes, so several tasks may probe it at once.
+ *
+ * @param layout may lack the keys, whose values are then those of the left rows that match
+ */
 record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
     /** The least and greatest canonical value of a key column. It is all values, unless they are 64 bits and none is NULL. */
     record Span(long least, long greatest) {
@@ -37,7 +43,24 @@ record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> span
         List<Span> spans = canonical.vectors().stream()
                 .map(column -> Span.of(column, rows.rows()))
                 .toList();
-        return KeyIndex.of(canonical, roomBytes).map(index -> new JoinTable(rows, layout, index, spans));
+        Places places = DenseKeys.placesOf(canonical, roomBytes).orElse(null);
+        if (places == null) {
+            return KeyIndex.MOST_BYTES_PER_ROW * rows.rows() <= roomBytes
+                    ? Optional.of(new JoinTable(rows, layout, new KeyIndex.Hashed(new KeyTable(canonical)), spans))
+                    : Optional.empty();
+        }
+        if (keys.stream().noneMatch(key -> key.type().hidesDifferences())) {
+            List<Column> others = Lists.filter(layout, column -> !Layouts.contains(keys, column));
+            long mostBytes = Math.min(
+                    Batches.sizeInBytes(rows) + DenseKeys.sizeInBytes(places, rows.rows()),
+                    roomBytes - DenseKeys.BYTES_PER_ROW * rows.rows());
+            Optional<DirectKeys> direct =
+                    DirectKeys.of(canonical, places, Batches.pick(rows, Batches.positions(others, layout)), mostBytes);
+            if (direct.isPresent()) {
+                return direct.map(index -> new JoinTable(index.values(), others, index, spans));
+            }
+        }
+        return Optional.of(new JoinTable(rows, layout, new DenseKeys(canonical, places), spans));
     }
 
     long sizeInBytes() {

@@ -55,6 +55,26 @@ class OperatorsTest {
         }
     }
 
+    /** From no other column to 8 bits of them, and then a table that would qualify but for one repeated key. */
+    @ParameterizedTest
+    @EnumSource(
+            value = JoinKind.class,
+            names = {"INNER", "LEFT", "ANTI"})
+    void joinsWithTablesThatAreAFewBitsForEachKey(JoinKind kind) {
+        Rel left = plans.generate(2500, "nullif(i - 700, 6), ['x', 'y', 'z'][i % 3 + 1]", BIGINT, VARCHAR);
+        String key = "i * 3 - 600, ['x', 'y'][i % 2 + 1]";
+        for (Rel right : List.of(
+                plans.generate(500, key, BIGINT, VARCHAR),
+                plans.generate(500, key + ", nullif(i % 3, 2) = 0", BIGINT, VARCHAR, BOOLEAN),
+                plans.generate(500, key + ", i % 40 - 9, ['', NULL, 'a'][i % 3 + 1]", BIGINT, VARCHAR, BIGINT, VARCHAR),
+                plans.generate(500, "i % 498, 'x', i = 499", BIGINT, VARCHAR, BOOLEAN))) {
+            List<JoinKey> keys = List.of(
+                    new JoinKey(at(left, 0), at(right, 0), true), new JoinKey(at(left, 1), at(right, 1), false));
+            assertThat(check(new Rel.Join(kind, left, right, keys, Expr.Literal.TRUE, null)))
+                    .isNotEmpty();
+        }
+    }
+
     @Test
     void aSampleTakesTheSameRowsWhateverTheMemory() {
         Rel rows = plans.generate(400_000, "CASE WHEN i % 3 = 0 THEN 7 ELSE i % 150001 END", BIGINT);

@@ -4,22 +4,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.columns.Batch;
+import reckon.columns.Batches;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.plan.Column;
+import reckon.plan.Type;
 
 class ScarceMemoryTest {
     @Test
     void denseKeysAreIndexedWhereAHashTableWouldNotFit() {
-        assertThat(KeyIndex.of(multiples(10), 20_000).orElseThrow().find(multiples(20)))
+        assertThat(indexOf(multiples(10), 20_000).orElseThrow().find(multiples(20)))
                 .startsWith(0, 2, 4)
                 .endsWith(-1);
-        assertThat(KeyIndex.of(multiples(100), 20_000)).isEmpty();
-        assertThat(KeyIndex.of(multiples(1L << 40), 20_000)).isEmpty();
-        assertThat(KeyIndex.of(multiples(1L << 40), 44_000)).isPresent();
+        assertThat(indexOf(multiples(100), 20_000)).isEmpty();
+        assertThat(indexOf(multiples(1L << 40), 20_000)).isEmpty();
+        assertThat(indexOf(multiples(1L << 40), 44_000)).isPresent();
+    }
+
+    @Test
+    void aFlagForEachKeyTakesTwoBitsAPlace() {
+        List<Column> layout = List.of(new Column(0, "key", Type.BIGINT), new Column(1, "flag", Type.BOOLEAN));
+        Vector flags =
+                new Vector.Longs(LongStream.range(0, 1000).map(i -> i % 2).toArray(), null);
+        Batch rows = Batches.extend(multiples(10), List.of(flags));
+        assertThat(JoinTable.of(rows, layout, layout.subList(0, 1), 1 << 20)
+                        .orElseThrow()
+                        .sizeInBytes())
+                .isBetween(2500L, 2600L);
     }
 
     @Test
@@ -37,6 +53,13 @@ class ScarceMemoryTest {
                     .containsExactly("d", "b");
             assertThat(held.read(true, new int[0]).next()).isEqualTo(new Batch(2, List.of()));
         }
+    }
+
+    /** Beside each key stands the key again, so the rows must be kept. */
+    private static Optional<KeyIndex> indexOf(Batch keys, long roomBytes) {
+        List<Column> layout = List.of(new Column(0, "key", Type.BIGINT), new Column(1, "value", Type.BIGINT));
+        return JoinTable.of(Batches.extend(keys, keys.vectors()), layout, layout.subList(0, 1), roomBytes)
+                .map(JoinTable::keys);
     }
 
     private static Batch multiples(long step) {
