@@ -14,19 +14,21 @@ final class FieldEnds {
     private final TextBuffer text;
     private final Splitter splitter;
     private final ByteMasks search = new ByteMasks();
-    /** The delimiter, the quote, control characters, and the comment if there is one. */
+    /** The delimiter, the quote, control characters, and the comment and the escape if there are any. */
     private final Range[] ranges;
 
     private final boolean hasOrdinaryLines;
-    /** Equal to no byte if quotes are escaped in another way. */
-    private final int doubledQuote;
+    /** Equal to no byte if the masks cannot tell it, or its escape, from something else. */
+    private final int plainQuote;
+    /** All bits, if a quote within quotes is written twice. */
+    private final long doubling;
 
     private long[][] masks = {};
     /** Delimiters at first. Each line is put right as it is split. */
     private long[] ends = {};
 
     private long[] quotes = {};
-    /** Quotes, comments, and control characters but the delimiter. */
+    /** Quotes, comments, escapes, and control characters but the delimiter. */
     private long[] specials = {};
 
     /** The search for a line that was not ordinary may have cleared delimiters up to here. */
@@ -39,13 +41,14 @@ final class FieldEnds {
         this.syntax = syntax;
         this.text = text;
         splitter = new Splitter(syntax);
-        doubledQuote =
-                syntax.escape() == syntax.quote() && syntax.quote() != syntax.comment() ? syntax.quote() : Syntax.NONE;
         char delimiter = syntax.delimiter().charAt(0);
+        plainQuote = syntax.quote() == syntax.comment() || syntax.escape() == delimiter ? Syntax.NONE : syntax.quote();
+        doubling = syntax.escape() == syntax.quote() ? -1 : 0;
         hasOrdinaryLines = syntax.delimiter().length() == 1 && delimiter > 0 && delimiter < 0x80;
-        ranges = Stream.of(
-                        Range.of(delimiter), Range.of(syntax.quote()), new Range(0, '\r'), Range.of(syntax.comment()))
-                .limit(syntax.comment() == Syntax.NONE ? 3 : 4)
+        Stream<Range> rare = Stream.of(syntax.comment(), syntax.escape())
+                .filter(letter -> letter != Syntax.NONE && letter != syntax.quote())
+                .map(Range::of);
+        ranges = Stream.concat(Stream.of(Range.of(delimiter), Range.of(syntax.quote()), new Range(0, '\r')), rare)
                 .toArray(Range[]::new);
     }
 
@@ -63,10 +66,16 @@ final class FieldEnds {
         }
         if (hasOrdinaryLines) {
             search.mark(text.bytes, words, ranges, masks, ByteMasks.TRIAL.isWon());
-            long[] comments = masks[masks.length - 1];
-            for (int word = 0; word < words; word++) {
-                specials[word] = (specials[word] | quotes[word] | comments[word]) & ~ends[word];
+            addSpecials(quotes, words);
+            for (int rare = 3; rare < masks.length; rare++) {
+                addSpecials(masks[rare], words);
             }
+        }
+    }
+
+    private void addSpecials(long[] bits, int words) {
+        for (int word = 0; word < words; word++) {
+            specials[word] = (specials[word] | bits[word]) & ~ends[word];
         }
     }
 
@@ -76,15 +85,17 @@ final class FieldEnds {
             return splitSlowly(from);
         }
         int end = firstSpecial(from);
-        end = text.bytes[end] == doubledQuote ? afterQuotes(from) : end;
-        int feed = text.bytes[end] == '\r' ? end + 1 : end;
-        if (text.bytes[feed] != '\n' || feed - from >= syntax.maxLineBytes()) {
+        end = text.bytes[end] == plainQuote ? afterQuotes(from) : end;
+        int last = text.bytes[end] == '\r' && text.bytes[end + 1] == '\n' ? end + 1 : end;
+        boolean endsLine =
+                text.bytes[last] == '\n' || (text.bytes[last] == syntax.lineEnd() && text.bytes[last + 1] >= ' ');
+        if (!endsLine || last - from >= syntax.maxLineBytes()) {
             slowUntil = end;
             return splitSlowly(from);
         }
         ends[end >>> 6] |= 1L << end;
         fault = null;
-        return feed + 1;
+        return last + 1;
     }
 
     private int firstSpecial(int from) {
@@ -99,7 +110,7 @@ final class FieldEnds {
         return word * Long.SIZE + Long.numberOfTrailingZeros(stops);
     }
 
-    /** The first special outside quotes, or else a zero or a quote that is not around a whole field. */
+    /** The first special outside quotes, or else a zero, an escape or a quote that is not around a whole field. */
     private int afterQuotes(int from) {
         fields = 1;
         long live = -1L << from;
@@ -115,9 +126,10 @@ final class FieldEnds {
             long others = specials[word] & ~quote & live;
             long stops = (others & ~inside)
                     | (quote & inside & ~((delimiters | quote) << 1 | mayOpen))
-                    | ((closes << 1 | followsClose) & ~(delimiters | quote));
+                    | ((closes << 1 | followsClose) & ~(delimiters | (quote & doubling)));
             for (long within = others & inside; within != 0; within &= within - 1) {
-                stops |= text.bytes[word * Long.SIZE + Long.numberOfTrailingZeros(within)] == 0 ? within & -within : 0;
+                byte letter = text.bytes[word * Long.SIZE + Long.numberOfTrailingZeros(within)];
+                stops |= letter == 0 || letter == syntax.escape() ? within & -within : 0;
             }
             long line = (stops - 1) & ~stops;
             ends[word] &= ~(inside & line);

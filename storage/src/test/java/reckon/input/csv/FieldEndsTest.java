@@ -29,8 +29,8 @@ class FieldEndsTest {
             Syntax syntax = new Syntax(
                     pick(random, List.of(",", ",", ";", "\t", " ", "||", "¬")),
                     quote,
-                    random.nextInt(5) == 0 ? '\\' : quote,
-                    random.nextInt(5) == 0 ? '#' : Syntax.NONE,
+                    random.nextInt(5) == 0 ? pick(random, List.of('\\', '\\', ',', '#')) : quote,
+                    random.nextInt(5) == 0 ? pick(random, List.of('#', '#', '\'', ';')) : Syntax.NONE,
                     random.nextInt(5) == 0 ? 100 : 1 << 20,
                     random.nextInt(10) == 0,
                     false);
@@ -122,7 +122,11 @@ class FieldEndsTest {
                     text.append(
                             around.isEmpty() ? "" : pick(random, List.of("", syntax.delimiter(), quote + quote, "\n")));
                 }
-                text.append(around).append(fields > 1 ? syntax.delimiter() : pick(random, List.of("\n", "\r\n")));
+                text.append(around)
+                        .append(
+                                fields > 1
+                                        ? syntax.delimiter()
+                                        : pick(random, List.of("\n", "\r\n", syntax.carriageReturns() ? "\r" : "\n")));
                 if (random.nextInt(rarity) == 0) {
                     text.insert(Math.max(0, text.length() - random.nextInt(6)), pick(random, ODDITIES));
                 }
