@@ -8,7 +8,6 @@ record Chunk(
         String name,
         StoredType type,
         int encoding,
-        boolean zstd,
         int rows,
         int nulls,
         @Nullable Range range,
@@ -16,7 +15,6 @@ record Chunk(
         long dataOffset,
         long storedBytes,
         long plainBytes) {
-    private static final int SNAPPY = 1;
     private static final int ZSTD = 6;
 
     /** The lowest and highest value, in the plain encoding. */
@@ -36,7 +34,7 @@ record Chunk(
                                 ? List.of(Encodings.PLAIN, Encodings.RLE, encoding)
                                 : List.of(Encodings.RLE, encoding))
                 .strings(3, List.of(name))
-                .int32(4, zstd ? ZSTD : SNAPPY)
+                .int32(4, ZSTD)
                 .int64(5, rows)
                 .int64(6, plainBytes)
                 .int64(7, storedBytes)

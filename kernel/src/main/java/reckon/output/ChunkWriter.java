@@ -1,110 +1,85 @@
 package reckon.output;
 
-import io.airlift.compress.v3.Compressor;
-import io.airlift.compress.v3.snappy.SnappyCompressor;
-import io.airlift.compress.v3.zstd.ZstdCompressor;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.ByteOutput;
-import reckon.columns.Divisor;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.columns.WordTable;
 
-/** Encodes one column of a row group as one compressed page, after a page for its dictionary if that pays. */
+/** Writes one column's chunk of each row group. */
 final class ChunkWriter {
-    private static final int DATA_PAGE = 0;
-    private static final int DICTIONARY_PAGE = 2;
     /** Longer values would swell the footer. */
     private static final int MOST_RANGE_BYTES = 256;
 
-    private static final int MOST_DELTA_BITS = 56;
-
-    /** Differences that are all multiples of this waste so many bits that zstd is worth its time. */
-    private static final long LEAST_WASTEFUL_DIVISOR = 1 << 16;
-
-    private final Compressor snappy = SnappyCompressor.create();
-    private final Compressor zstd = ZstdCompressor.create();
-    private final ByteOutput page = new ByteOutput();
-    private final ByteOutput levels = new ByteOutput();
-    private final ByteOutput stored = new ByteOutput();
-    private byte[] compressed = new byte[0];
-    private long plainBytes;
-    private int dictionaryBytes;
-    private boolean usesZstd;
+    private final String name;
+    private final StoredType type;
+    private final int integerBytes;
+    private final IntegerEncoder integers;
     private Chunk.@Nullable Range range;
 
-    /** The pages of the last chunk. */
-    ByteOutput stored() {
-        return stored;
+    ChunkWriter(String name, StoredType type) {
+        this.name = name;
+        this.type = type;
+        this.integerBytes = type.physical() == StoredType.Physical.INT32 ? Integer.BYTES : Long.BYTES;
+        this.integers = new IntegerEncoder(integerBytes);
     }
 
     /** @param offset where in the file its pages will lie */
-    Chunk write(String name, StoredType type, Vector vector, int rows, long offset) {
-        stored.clear();
-        plainBytes = 0;
-        dictionaryBytes = 0;
-        usesZstd = false;
+    Chunk write(Vector vector, int rows, ChunkPages pages, OutputStream out, long offset) throws IOException {
         range = null;
         boolean[] nulls = vector.nulls();
         int[] present = nulls == null
                 ? null
                 : IntStream.range(0, rows).filter(row -> !nulls[row]).toArray();
         int count = present == null ? rows : present.length;
-        writeLevels(nulls, rows);
+        pages.clear();
+        writeLevels(nulls, rows, pages.data);
         int encoding = count == 0
                 ? Encodings.PLAIN
-                : writeValues(type, present == null ? vector : Vectors.gather(vector, present, count), count);
-        store(
-                page,
-                DATA_PAGE,
-                header -> header.struct(
-                        5,
-                        data -> data.int32(1, rows)
-                                .int32(2, encoding)
-                                .int32(3, Encodings.RLE)
-                                .int32(4, Encodings.RLE)));
+                : writeValues(present == null ? vector : Vectors.gather(vector, present, count), count, pages);
+        ByteOutput stored = pages.compress(rows, encoding);
+        out.write(stored.array(), 0, stored.size());
         return new Chunk(
                 name,
                 type,
                 encoding,
-                usesZstd,
                 rows,
                 rows - count,
                 range,
                 offset,
-                offset + dictionaryBytes,
+                offset + pages.dictionaryBytes(),
                 stored.size(),
-                plainBytes);
+                pages.plainBytes());
     }
 
-    private void writeLevels(boolean @Nullable [] nulls, int rows) {
-        levels.clear();
+    private static void writeLevels(boolean @Nullable [] nulls, int rows, ByteOutput page) {
+        ByteOutput levels = new ByteOutput();
         if (nulls == null) {
             Encodings.repeat(1, rows, 1, levels);
         } else {
-            Encodings.runs(row -> nulls[row] ? 0 : 1, rows, 1, levels);
+            Encodings.runs(
+                    IntStream.range(0, rows).map(row -> nulls[row] ? 0 : 1).toArray(), 1, levels);
         }
-        page.clear();
         page.fixed(levels.size(), Integer.BYTES).append(levels.array(), 0, levels.size());
     }
 
     /** Returns the encoding that it chose. */
-    private int writeValues(StoredType type, Vector values, int count) {
+    private int writeValues(Vector values, int count, ChunkPages pages) {
         switch (type.physical()) {
             case INT32, INT64 -> {
-                return writeIntegers(longs(values), count, type.physical() == StoredType.Physical.INT32 ? 4 : 8);
+                return writeIntegers(Integers.of(longs(values), count), pages);
             }
             case BYTE_ARRAY -> {
-                return writeStrings(values, count);
+                return writeStrings(values, count, pages);
             }
-            case BOOLEAN -> Encodings.booleans(longs(values), count, page);
-            case FLOAT -> Encodings.floats(longs(values), count, page);
-            case DOUBLE -> Encodings.fixed(longs(values), count, Double.BYTES, page);
-            case FIXED_LEN_BYTE_ARRAY -> Encodings.wideDecimals((Vector.Wides) values, count, page);
+            case BOOLEAN -> Encodings.booleans(longs(values), count, pages.data);
+            case FLOAT -> Encodings.floats(longs(values), count, pages.data);
+            case DOUBLE -> Encodings.fixed(longs(values), count, Double.BYTES, pages.data);
+            case FIXED_LEN_BYTE_ARRAY -> Encodings.wideDecimals((Vector.Wides) values, count, pages.data);
             case INT96 -> throw new IllegalArgumentException("INT96 is never written");
         }
         return Encodings.PLAIN;
@@ -114,47 +89,26 @@ final class ChunkWriter {
         return ((Vector.Longs) vector).values();
     }
 
-    private int writeIntegers(long[] values, int count, int bytes) {
-        long lowest = values[0];
-        long highest = values[0];
-        for (int i = 1; i < count; i++) {
-            lowest = Math.min(lowest, values[i]);
-            highest = Math.max(highest, values[i]);
-        }
+    private int writeIntegers(Integers values, ChunkPages pages) {
         range = new Chunk.Range(
-                new ByteOutput().fixed(lowest, bytes).copy(),
-                new ByteOutput().fixed(highest, bytes).copy());
-        // Readers have differed on deltas that overflow, and values spread so far would not shrink anyway.
-        if (Encodings.bitsOf(highest - lowest) + 2 > Math.min(8 * bytes, MOST_DELTA_BITS)) {
-            Encodings.fixed(values, count, bytes, page);
-            return Encodings.PLAIN;
-        }
-        // Such as microseconds that are whole seconds.
-        usesZstd = Divisor.common(values, 0, count, lowest).value() >= LEAST_WASTEFUL_DIVISOR;
-        Encodings.deltas(values, count, usesZstd, page);
-        return Encodings.DELTA_BINARY_PACKED;
+                new ByteOutput().fixed(values.lowest(), integerBytes).copy(),
+                new ByteOutput().fixed(values.highest(), integerBytes).copy());
+        return integers.encode(values, pages);
     }
 
-    private int writeStrings(Vector strings, int count) {
+    private int writeStrings(Vector strings, int count, ChunkPages pages) {
         WordTable table = new WordTable();
         int[] codes = intern(strings, count, table);
         if (codes == null) {
             Vector.Bytes plain = Vectors.plain(strings, count);
             range = rangeOf(plain, count);
-            Encodings.strings(plain, count, page);
+            Encodings.strings(plain, count, pages.data);
             return Encodings.PLAIN;
         }
         range = rangeOf(table.words(), table.size());
-        ByteOutput words = new ByteOutput();
-        Encodings.strings(table.words(), table.size(), words);
-        store(
-                words,
-                DICTIONARY_PAGE,
-                header -> header.struct(
-                        7, dictionary -> dictionary.int32(1, table.size()).int32(2, Encodings.PLAIN)));
-        dictionaryBytes = stored.size();
-        int bits = Math.max(1, Encodings.bitsOf(table.size() - 1));
-        Encodings.runs(row -> codes[row], count, bits, page.fixed(bits, 1));
+        pages.wordCount = table.size();
+        Encodings.strings(table.words(), table.size(), pages.words);
+        Encodings.codes(codes, table.size(), pages.data);
         return Encodings.RLE_DICTIONARY;
     }
 
@@ -197,23 +151,5 @@ final class ChunkWriter {
     private static int compare(Vector.Bytes strings, int left, int right) {
         int[] at = strings.offsets();
         return Arrays.compareUnsigned(strings.data(), at[left], at[left + 1], strings.data(), at[right], at[right + 1]);
-    }
-
-    private void store(ByteOutput content, int pageType, Consumer<ThriftOutput> details) {
-        Compressor codec = usesZstd ? zstd : snappy;
-        int room = codec.maxCompressedLength(content.size());
-        compressed = compressed.length < room ? new byte[room] : compressed;
-        int length = codec.compress(content.array(), 0, content.size(), compressed, 0, compressed.length);
-        CRC32 checksum = new CRC32();
-        checksum.update(compressed, 0, length);
-        int start = stored.size();
-        ThriftOutput.write(
-                stored,
-                header -> details.accept(header.int32(1, pageType)
-                        .int32(2, content.size())
-                        .int32(3, length)
-                        .int32(4, (int) checksum.getValue())));
-        plainBytes += stored.size() - start + content.size();
-        stored.append(compressed, 0, length);
     }
 }

@@ -11,8 +11,9 @@ import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.ByteOutput;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 
-/** Writes one file. Integers are stored as packed differences, and repeated strings through a dictionary. */
+/** Writes one file. Integers are stored as differences or through a dictionary, repeated strings too, and all by zstd. */
 public final class ParquetWriter {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
     /** As DuckDB writes them. */
@@ -23,7 +24,8 @@ public final class ParquetWriter {
     private final List<Column> columns;
     private final OutputStream out;
     private final long rowGroupBytes;
-    private final ChunkWriter chunks = new ChunkWriter();
+    private final List<ChunkWriter> writers;
+    private final ChunkPages pages = new ChunkPages();
     private final BatchBuffer buffer = new BatchBuffer();
     private final List<List<Chunk>> rowGroups = new ArrayList<>();
     private long offset = MAGIC.length;
@@ -32,6 +34,7 @@ public final class ParquetWriter {
     /** @param rowGroupBytes the memory at which a row group ends early */
     public ParquetWriter(List<Column> columns, OutputStream out, long rowGroupBytes) throws IOException {
         this.columns = columns;
+        this.writers = Lists.map(columns, column -> new ChunkWriter(column.name(), typeOf(column)));
         this.out = out;
         this.rowGroupBytes = rowGroupBytes;
         out.write(MAGIC);
@@ -71,11 +74,9 @@ public final class ParquetWriter {
         }
         Batch batch = buffer.take();
         List<Chunk> rowGroup = new ArrayList<>();
-        for (Column column : columns) {
-            rowGroup.add(
-                    chunks.write(column.name(), typeOf(column), batch.vector(rowGroup.size()), batch.rows(), offset));
-            out.write(chunks.stored().array(), 0, chunks.stored().size());
-            offset += chunks.stored().size();
+        for (ChunkWriter writer : writers) {
+            rowGroup.add(writer.write(batch.vector(rowGroup.size()), batch.rows(), pages, out, offset));
+            offset += rowGroup.getLast().storedBytes();
         }
         rowGroups.add(rowGroup);
         rows += batch.rows();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.output.ParquetWriter;
 import reckon.plan.Rel;
@@ -46,7 +47,13 @@ class TableFilesTest {
             of(Kind.VARCHAR, "'one'"),
             of(Kind.VARCHAR, "nullif(repeat('é', i % 11) || i % 40, '0')"),
             of(Kind.VARCHAR, "CASE WHEN i % 5 = 0 THEN '' ELSE 'é' || i END"),
-            of(Kind.BLOB, "unhex(left(md5(i::VARCHAR), 2 * (i % 3)))"));
+            of(Kind.BLOB, "unhex(left(md5(i::VARCHAR), 2 * (i % 3)))"),
+            // A dictionary in the first row group, and too wide for one in the second.
+            of(
+                    Kind.BIGINT,
+                    "CASE WHEN i < 129000 THEN nullif((hash(i) % 999 + 1) ** -1 * 999 // 1, 2) * -70 ELSE i * 999 END"),
+            of(Kind.INTEGER, "[-5, 7, 7, 7, 200000][(hash(i) % 5)::INT + 1]"),
+            of(Kind.TIMESTAMP, "make_timestamp((i % 300 * 9 + hash(i) % 3)::BIGINT * 1000000)"));
     private static final List<Values> OTHERS = List.of(
             of(Kind.UBIGINT, "hash(i)"),
             of(Kind.UUID, "md5(i::VARCHAR)"),
@@ -72,6 +79,20 @@ class TableFilesTest {
     @ValueSource(ints = {0, 3000})
     void otherColumns(int rows) throws SQLException {
         assertThat(ParquetWriter.supports(compare(OTHERS, rows).columns())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "hash(i) >> 24, DELTA_BINARY_PACKED, 5.15",
+        "'CASE WHEN hash(i) % 10 = 0 THEN hash(i + 1) % 200 * 1000 + 1 ELSE 77 END', RLE_DICTIONARY, 0.3",
+        "(i % 300 * 9 + hash(i) % 3) * 1000000 + i // 300, DELTA_BINARY_PACKED, 0.9"
+    })
+    void integersTakeTheirSmallestForm(String values, String encoding, double mostBytes) throws SQLException {
+        compare(List.of(of(Kind.BIGINT, values)), 100_000);
+        String chunk =
+                "SELECT contains(encodings, %s), total_compressed_size < %s * num_values FROM parquet_metadata(%s)"
+                        .formatted(Sql.literal(encoding), mostBytes, file("ours/*.parquet"));
+        assertThat(Plans.rows(chunk, List.of(folder))).isEqualTo(Plans.rows("SELECT true, true", List.of(folder)));
     }
 
     private Rel compare(List<Values> values, int rows) throws SQLException {

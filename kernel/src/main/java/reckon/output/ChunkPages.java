@@ -1,0 +1,93 @@
+package reckon.output;
+
+import io.airlift.compress.v3.Compressor;
+import io.airlift.compress.v3.zstd.ZstdCompressor;
+import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import reckon.columns.ByteOutput;
+
+/** The pages of one column of one row group: a dictionary, if it has one, and then all of its values. */
+final class ChunkPages {
+    private static final int DATA_PAGE = 0;
+    private static final int DICTIONARY_PAGE = 2;
+
+    /** The contents, before they are compressed. */
+    final ByteOutput words = new ByteOutput();
+
+    final ByteOutput data = new ByteOutput();
+
+    /** None without a dictionary. */
+    int wordCount;
+
+    /** Whether the data repeats in pieces of a few bytes, which only a slower level of zstd finds. */
+    boolean hasShortRepeats;
+
+    private final Compressor thorough = ZstdCompressor.create();
+    /** The compressor in Java has only one level. */
+    private final Compressor quick = ZstdNativeCompressor.isEnabled() ? new ZstdNativeCompressor(1) : thorough;
+
+    private final ByteOutput stored = new ByteOutput();
+    private byte[] compressed = new byte[0];
+    private int dictionaryBytes;
+    private long plainBytes;
+
+    void clear() {
+        words.clear();
+        data.clear();
+        wordCount = 0;
+        hasShortRepeats = false;
+    }
+
+    /** Returns the pages as they go into the file. */
+    ByteOutput compress(int rows, int encoding) {
+        stored.clear();
+        plainBytes = 0;
+        if (wordCount > 0) {
+            store(
+                    words,
+                    quick,
+                    DICTIONARY_PAGE,
+                    header -> header.struct(
+                            7, dictionary -> dictionary.int32(1, wordCount).int32(2, Encodings.PLAIN)));
+        }
+        dictionaryBytes = stored.size();
+        store(
+                data,
+                hasShortRepeats ? thorough : quick,
+                DATA_PAGE,
+                header -> header.struct(
+                        5,
+                        page -> page.int32(1, rows)
+                                .int32(2, encoding)
+                                .int32(3, Encodings.RLE)
+                                .int32(4, Encodings.RLE)));
+        return stored;
+    }
+
+    /** As stored. */
+    int dictionaryBytes() {
+        return dictionaryBytes;
+    }
+
+    long plainBytes() {
+        return plainBytes;
+    }
+
+    private void store(ByteOutput content, Compressor codec, int pageType, Consumer<ThriftOutput> details) {
+        int room = codec.maxCompressedLength(content.size());
+        compressed = compressed.length < room ? new byte[room] : compressed;
+        int length = codec.compress(content.array(), 0, content.size(), compressed, 0, compressed.length);
+        CRC32 checksum = new CRC32();
+        checksum.update(compressed, 0, length);
+        int start = stored.size();
+        ThriftOutput.write(
+                stored,
+                header -> details.accept(header.int32(1, pageType)
+                        .int32(2, content.size())
+                        .int32(3, length)
+                        .int32(4, (int) checksum.getValue())));
+        plainBytes += stored.size() - start + content.size();
+        stored.append(compressed, 0, length);
+    }
+}
