@@ -16,8 +16,8 @@ import reckon.plan.Lists;
 /** Writes one file. Integers are stored as differences or through a dictionary, repeated strings too, and all by zstd. */
 public final class ParquetWriter {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-    /** As DuckDB writes them. */
-    private static final int ROW_GROUP_ROWS = 122_880;
+    /** Four times what DuckDB writes, since a dictionary is stored again with each. */
+    private static final int ROW_GROUP_ROWS = 4 * 122_880;
 
     private static final int REQUIRED = 0;
 

@@ -51,7 +51,7 @@ class TableFilesTest {
             // A dictionary in the first row group, and too wide for one in the second.
             of(
                     Kind.BIGINT,
-                    "CASE WHEN i < 129000 THEN nullif((hash(i) % 999 + 1) ** -1 * 999 // 1, 2) * -70 ELSE i * 999 END"),
+                    "CASE WHEN i < 499000 THEN nullif((hash(i) % 999 + 1) ** -1 * 999 // 1, 2) * -70 ELSE i * 999 END"),
             of(Kind.INTEGER, "[-5, 7, 7, 7, 200000][(hash(i) % 5)::INT + 1]"),
             of(Kind.TIMESTAMP, "make_timestamp((i % 300 * 9 + hash(i) % 3)::BIGINT * 1000000)"));
     private static final List<Values> OTHERS = List.of(
@@ -64,7 +64,7 @@ class TableFilesTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 129, 3000, 130_000})
+    @ValueSource(ints = {0, 1, 129, 3000, 500_000})
     void flatColumns(int rows) throws SQLException {
         assertThat(ParquetWriter.supports(compare(FLAT, rows).columns())).isTrue();
         // DuckDB takes a file's ranges on trust, so a wrong one would lose rows.
