@@ -11,8 +11,6 @@ final class Encodings {
     static final int DELTA_BINARY_PACKED = 5;
     static final int RLE_DICTIONARY = 8;
 
-    private static final int BLOCK_VALUES = 2048;
-    private static final int MINIBLOCK_VALUES = 256;
     /** The longest packed run whose header is one byte, which is what other writers keep to. */
     private static final int RUN_VALUES = 63 * 8;
 
@@ -53,55 +51,6 @@ final class Encodings {
     static void repeat(long value, int count, int bits, ByteOutput out) {
         out.unsigned(2L * count);
         out.fixed(value, Math.ceilDiv(bits, 8));
-    }
-
-    /**
-     * At least one value. The differences between their differences must not overflow.
-     *
-     * @param wholeBytes equal differences become equal bytes throughout, so that a codec can see those that repeat
-     */
-    static void deltas(long[] values, int count, boolean wholeBytes, ByteOutput out) {
-        out.unsigned(BLOCK_VALUES);
-        out.unsigned(BLOCK_VALUES / MINIBLOCK_VALUES);
-        out.unsigned(count);
-        out.signed(values[0]);
-        long leastOfAll = wholeBytes ? leastDelta(values, 1, count) : 0;
-        long[] deltas = new long[BLOCK_VALUES];
-        for (int from = 1; from < count; from += BLOCK_VALUES) {
-            int length = Math.min(BLOCK_VALUES, count - from);
-            long least = wholeBytes ? leastOfAll : leastDelta(values, from, from + length);
-            for (int i = 0; i < length; i++) {
-                deltas[i] = values[from + i] - values[from + i - 1] - least;
-            }
-            Arrays.fill(deltas, length, BLOCK_VALUES, 0);
-            out.signed(least);
-            miniblocks(deltas, wholeBytes ? Byte.SIZE : 1, out);
-        }
-    }
-
-    private static long leastDelta(long[] values, int from, int to) {
-        long least = Long.MAX_VALUE;
-        for (int i = from; i < to; i++) {
-            least = Math.min(least, values[i] - values[i - 1]);
-        }
-        return least;
-    }
-
-    private static void miniblocks(long[] deltas, int unitBits, ByteOutput out) {
-        int[] widths = new int[BLOCK_VALUES / MINIBLOCK_VALUES];
-        for (int miniblock = 0; miniblock < widths.length; miniblock++) {
-            long used = 0;
-            for (int i = 0; i < MINIBLOCK_VALUES; i++) {
-                used |= deltas[miniblock * MINIBLOCK_VALUES + i];
-            }
-            widths[miniblock] = Math.ceilDiv(bitsOf(used), unitBits) * unitBits;
-            out.fixed(widths[miniblock], 1);
-        }
-        for (int miniblock = 0; miniblock < widths.length; miniblock++) {
-            if (widths[miniblock] > 0) {
-                out.pack(deltas, miniblock * MINIBLOCK_VALUES, MINIBLOCK_VALUES, 0, widths[miniblock]);
-            }
-        }
     }
 
     static void fixed(long[] values, int count, int bytes, ByteOutput out) {

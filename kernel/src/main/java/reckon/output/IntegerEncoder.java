@@ -18,6 +18,8 @@ final class IntegerEncoder {
     private enum Form {
         /** For values that are random. */
         PACKED_DELTAS,
+        /** For values with outliers, each of which widens its whole block. */
+        SHORT_BLOCKS,
         /** For values of which some are far more frequent than others, such as prices. */
         DICTIONARY,
         /** For steps that repeat, as those of sorted times and of counters do. */
@@ -72,7 +74,12 @@ final class IntegerEncoder {
             return Encodings.RLE_DICTIONARY;
         }
         pages.hasShortRepeats = wanted == Form.WHOLE_DELTAS;
-        Encodings.deltas(values.array(), values.count(), wanted == Form.WHOLE_DELTAS, pages.data);
+        Deltas deltas = switch (wanted) {
+            case PACKED_DELTAS, DICTIONARY -> Deltas.LONG_BLOCKS;
+            case SHORT_BLOCKS -> Deltas.SHORT_BLOCKS;
+            case WHOLE_DELTAS -> Deltas.WHOLE_BYTES;
+        };
+        deltas.write(values.array(), values.count(), pages.data);
         return Encodings.DELTA_BINARY_PACKED;
     }
 
