@@ -238,6 +238,7 @@ final class Gateways {
                         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                         .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
+                        .putAuthScheme(new SigningByChecksum())
                         .httpClient(http);
                 client = endpoint == null
                         ? builder.build()

@@ -67,10 +67,14 @@ public final class S3Store {
         return shared;
     }
 
-    /** So that the first upload does not wait for the SDK to be loaded and compiled. Nothing leaves the process. */
+    /** So that the first upload does not wait for the SDK to be loaded and compiled. Nothing leaves the machine. */
     public void warmUp() {
         gateways.prepare();
-        UploadRehearsal.run();
+        try {
+            UploadRehearsal.run();
+        } catch (IOException e) {
+            throw ReckonException.of("rehearse uploads", e);
+        }
     }
 
     /** @param what completes the sentence "Cannot ..." */

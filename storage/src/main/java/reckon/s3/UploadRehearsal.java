@@ -1,30 +1,42 @@
 package reckon.s3;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import software.amazon.awssdk.http.ExecutableHttpRequest;
-import software.amazon.awssdk.http.HttpExecuteRequest;
-import software.amazon.awssdk.http.HttpExecuteResponse;
-import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
-/** Takes uploads through the whole SDK, with made-up keys, to an HTTP client that has no socket and drops them. */
-final class UploadRehearsal implements SdkHttpClient {
-    private static final int UPLOADS = 100;
-    private static final int BYTES = 256 << 10;
+/** Takes uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that drops them. */
+final class UploadRehearsal {
+    private static final String HOST = "127.0.0.1";
+    private static final int UPLOADS = 60;
+    private static final int BYTES = 2 << 20;
     private static final int OK = 200;
+    private static final int NO_BODY = -1;
 
     private UploadRehearsal() {}
 
-    static void run() {
-        List<URI> nowhere = List.of(URI.create("http://rehearsal.invalid"));
+    static void run() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(HOST, 0), 0, "/", UploadRehearsal::drop);
+        server.start();
+        try {
+            uploadTo(URI.create("http://" + HOST + ":" + server.getAddress().getPort()));
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static void uploadTo(URI server) {
         Gateways gateways = new Gateways(
-                new S3Settings(nowhere, "nowhere", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT),
-                new UploadRehearsal());
+                new S3Settings(List.of(server), "nowhere", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT),
+                UrlConnectionHttpClient.builder()
+                        .proxyConfiguration(proxy ->
+                                proxy.useEnvironmentVariablesValues(false).useSystemPropertyValues(false))
+                        .build());
         Uploads uploads = new Uploads(gateways, S3Settings.DEFAULT_TIMEOUT, Uploads.PART_BYTES);
         byte[] body = new byte[BYTES];
         S3Address object = new S3Address("rehearsal", "table/file");
@@ -33,25 +45,10 @@ final class UploadRehearsal implements SdkHttpClient {
         }
     }
 
-    @Override
-    public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
-        return new ExecutableHttpRequest() {
-            @Override
-            public HttpExecuteResponse call() throws IOException {
-                try (InputStream body =
-                        request.contentStreamProvider().orElseThrow().newStream()) {
-                    body.transferTo(OutputStream.nullOutputStream());
-                }
-                return HttpExecuteResponse.builder()
-                        .response(SdkHttpResponse.builder().statusCode(OK).build())
-                        .build();
-            }
-
-            @Override
-            public void abort() {}
-        };
+    private static void drop(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            exchange.sendResponseHeaders(OK, NO_BODY);
+        }
     }
-
-    @Override
-    public void close() {}
 }

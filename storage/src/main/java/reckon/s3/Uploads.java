@@ -3,7 +3,6 @@ package reckon.s3;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,14 +16,11 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.zip.CheckedInputStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.checksums.DefaultChecksumAlgorithm;
-import software.amazon.awssdk.checksums.SdkChecksum;
-import software.amazon.awssdk.checksums.spi.ChecksumAlgorithm;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -125,12 +121,11 @@ final class Uploads {
         gateways.call("write " + object, client -> client.putObject(request, body));
     }
 
-    /** A bucket with Object Lock takes nothing without a checksum. A store that does not know this header ignores it. */
     PutObjectRequest.Builder request(S3Address object, RequestBody body) {
         return PutObjectRequest.builder()
                 .bucket(object.bucket())
                 .key(object.key())
-                .checksumCRC32(checksum(DefaultChecksumAlgorithm.CRC32, body))
+                .contentMD5(md5(body))
                 .overrideConfiguration(deadlineFor(body.optionalContentLength().orElseThrow()));
     }
 
@@ -173,10 +168,9 @@ final class Uploads {
         }
     }
 
-    /** By MD5, since any other checksum of parts has to be announced, and a store that does not know it may refuse. */
     private CompletedPart uploadPart(Path file, S3Address object, String id, int number, long length) {
         RequestBody body = body(file, (number - 1) * partBytes, length);
-        String md5 = checksum(DefaultChecksumAlgorithm.MD5, body);
+        String md5 = md5(body);
         String version = gateways.call(
                         "write part " + number + " of " + object,
                         client -> client.uploadPart(
@@ -191,15 +185,13 @@ final class Uploads {
         return CompletedPart.builder().partNumber(number).eTag(version).build();
     }
 
-    private static String checksum(ChecksumAlgorithm algorithm, RequestBody body) {
-        SdkChecksum checksum = SdkChecksum.forAlgorithm(algorithm);
-        try (InputStream in =
-                new CheckedInputStream(body.contentStreamProvider().newStream(), checksum)) {
-            in.transferTo(OutputStream.nullOutputStream());
+    /** The one checksum that every store checks. A bucket with Object Lock takes nothing without one. */
+    private static String md5(RequestBody body) {
+        try (InputStream in = body.contentStreamProvider().newStream()) {
+            return Base64.getEncoder().encodeToString(DigestUtils.md5(in));
         } catch (IOException e) {
             throw ReckonException.of("read a file for its upload", e);
         }
-        return Base64.getEncoder().encodeToString(checksum.getChecksumBytes());
     }
 
     private ReckonException abandon(S3Address object, String id, ReckonException failure) {

@@ -2,6 +2,7 @@ package reckon.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -43,7 +44,22 @@ class UploadsTest {
             uploadInTwoParts(server);
         }
         String md5 = "DMF1ucDxtqgxw5niaXcmYQ==";
-        assertThat(checksums).containsExactly("6Le+Qw==", "6Le+Qw==", md5, md5);
+        assertThat(checksums).containsExactly(md5, md5, md5, md5);
+    }
+
+    @Test
+    void signatureCoversTheChecksumInPlaceOfTheBody() throws IOException {
+        List<Headers> requests = new CopyOnWriteArrayList<>();
+        try (MockStore server = new MockStore(request -> {
+            requests.add(request.getRequestHeaders());
+            return Answer.OK;
+        })) {
+            new S3Store(new S3Settings(
+                            List.of(server.endpoint()), "r", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT))
+                    .put(OBJECT, new byte[1]);
+        }
+        assertThat(requests.getFirst().getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
+        assertThat(requests.getFirst().getFirst("Authorization")).contains(";content-md5;");
     }
 
     @ParameterizedTest
