@@ -19,14 +19,13 @@ final class LateUploads {
         if (!run.stages.stream().allMatch(stage -> stage.storeLoad.leavesRoom(byStage[stage.id], run.now))) {
             return;
         }
-        int hurried = (int) storing.stream().filter(attempt -> attempt.hurried).count();
-        for (Attempt attempt : storing) {
-            if (!attempt.hurried
-                    && StoreLoad.mayRepeat(run.now - attempt.storingMillis, hurried, run.members.aliveCount())) {
-                attempt.hurried = true;
-                hurried++;
-                run.members.send(attempt.member, new Order.Hurry(run.name, attempt.id));
-            }
-        }
+        storing.stream()
+                .filter(attempt -> attempt.task.stage.storeLoad.isLate(run.now - attempt.storingMillis))
+                .limit(StoreLoad.mostRepeats(run.members.aliveCount()))
+                .filter(attempt -> !attempt.hurried)
+                .forEach(attempt -> {
+                    attempt.hurried = true;
+                    run.members.send(attempt.member, new Order.Hurry(run.name, attempt.id));
+                });
     }
 }

@@ -151,8 +151,10 @@ final class RunDriver {
     private void finished(Member member, Report.Finished finished) {
         ifLive(finished.result().attempt(), attempt -> {
             if (attempt.isStoring()) {
-                attempt.task.stage.times.stored(run.now - attempt.storingMillis);
-                attempt.task.stage.storeLoad.stored(run.now);
+                StageState stage = attempt.task.stage;
+                long millis = run.now - attempt.storingMillis;
+                stage.times.stored(millis);
+                stage.storeLoad.stored(millis, stage.tasks.size() - stage.finished, run.now);
             } else {
                 computed(attempt, finished.result().millis());
             }

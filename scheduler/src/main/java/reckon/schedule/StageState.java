@@ -16,7 +16,7 @@ final class StageState {
     final Stage stage;
     final StageShape shape;
     final StageTimes times;
-    final StoreLoad storeLoad;
+    final StoreLoad storeLoad = new StoreLoad();
     final List<Task> tasks = new ArrayList<>();
     /** Finished tasks without a holder. They run again only if their output is needed. */
     final Set<Task> lost = new LinkedHashSet<>();
@@ -52,7 +52,6 @@ final class StageState {
         this.stage = stage;
         this.shape = shape;
         this.times = new StageTimes(1000 * stage.taskSeconds());
-        this.storeLoad = new StoreLoad(stage.tasks());
         this.wanted = stage.tasks();
     }
 

@@ -54,19 +54,19 @@ class StoringTest {
     }
 
     @Test
-    void uploadsAreHurriedOnlyOnceTheStoreShouldHaveTakenThemAll() {
+    void aQuarterOfTheWorkersAreHurriedOnceTheStoreShouldHaveTakenThemAll() {
         var many = new ScriptedCluster(40, writers(40));
         List<Given> writers = many.given(0);
         writers.forEach(many::start);
         writers.forEach(many::store);
         many.pass(3_000);
-        writers.subList(0, 30).forEach(many::finish);
-        many.pass(900);
+        writers.subList(0, 25).forEach(many::finish);
+        many.pass(1_700);
         assertThat(many.hurried).isEmpty();
         many.pass(1_000);
         assertThat(many.hurried)
                 .containsExactlyElementsOf(
-                        writers.stream().skip(30).map(Given::attempt).toList());
+                        writers.stream().skip(25).limit(10).map(Given::attempt).toList());
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.function.IntFunction;
 /**
  * One request, which is sent again beside itself while it makes no headway. The first answer counts, and the other
  * copies are broken off. The store may carry those out all the same, at any later time.
+ *
+ * <p>If a repeat makes no headway either, although bytes are leaving, the link is the limit. Then only the first goes on.
  */
 final class Race {
     private static final int MOST_COPIES = 3;
@@ -23,7 +25,9 @@ final class Race {
     private final long patienceNanos;
     private final BooleanSupplier mayRepeat;
     private final Set<Thread> waitingForStore = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> brokenOff = ConcurrentHashMap.newKeySet();
     private volatile long headwayNanos = System.nanoTime();
+    private volatile long tricklesUntilNanos = headwayNanos;
 
     /** @param patienceNanos before the first repeat; the next one waits twice as long */
     Race(long patienceNanos, BooleanSupplier mayRepeat) {
@@ -33,6 +37,10 @@ final class Race {
 
     void madeHeadway() {
         headwayNanos = System.nanoTime();
+    }
+
+    void sentSome() {
+        tricklesUntilNanos = System.nanoTime() + patienceNanos;
     }
 
     /** Called by a copy around each of its tries. One that is backing off from an error is not late. */
@@ -54,7 +62,12 @@ final class Race {
                 try {
                     return answer.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException e) {
-                    if (isLate(copies.size()) && repeats.tryAcquire()) {
+                    if (!isLate(copies.size())) {
+                        continue;
+                    }
+                    if (copies.size() > 1 && System.nanoTime() - tricklesUntilNanos < 0) {
+                        copies.stream().skip(1).forEach(this::breakOff);
+                    } else if (copies.size() < MOST_COPIES && repeats.tryAcquire()) {
                         copies.add(start(copy, copies.size(), answer));
                     }
                 }
@@ -62,25 +75,32 @@ final class Race {
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         } finally {
-            copies.forEach(Thread::interrupt);
+            copies.forEach(this::breakOff);
             repeats.release(Math.max(0, copies.size() - 1));
         }
     }
 
     private boolean isLate(int copies) {
-        return copies < MOST_COPIES
+        return brokenOff.isEmpty()
                 && waitingForStore.size() == copies
                 && System.nanoTime() - headwayNanos > patienceNanos << (copies - 1)
                 && mayRepeat.getAsBoolean();
     }
 
+    private void breakOff(Thread copy) {
+        brokenOff.add(copy);
+        copy.interrupt();
+    }
+
     /** On a virtual thread, since interrupting one closes the socket that it waits for. */
-    private static <T> Thread start(IntFunction<T> copy, int number, CompletableFuture<T> answer) {
+    private <T> Thread start(IntFunction<T> copy, int number, CompletableFuture<T> answer) {
         return Thread.ofVirtual().name("store-request").start(() -> {
             try {
                 answer.complete(copy.apply(number));
             } catch (RuntimeException | Error e) {
-                answer.completeExceptionally(e);
+                if (!brokenOff.contains(Thread.currentThread())) {
+                    answer.completeExceptionally(e);
+                }
             }
         });
     }

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -21,7 +22,8 @@ final class UploadRehearsal {
     private UploadRehearsal() {}
 
     static void run() throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(HOST, 0), 0, "/", UploadRehearsal::drop);
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", UploadRehearsal::drop);
         server.start();
         try {
             uploadTo(URI.create("http://" + HOST + ":" + server.getAddress().getPort()));

@@ -90,6 +90,7 @@ final class Uploads {
             @Override
             protected void afterRead(int count) {
                 bytes += count;
+                race.sentSome();
                 if (count < 0 || bytes >= HEADWAY_BYTES) {
                     bytes = 0;
                     race.madeHeadway();

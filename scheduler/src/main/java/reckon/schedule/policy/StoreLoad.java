@@ -6,47 +6,45 @@ package reckon.schedule.policy;
  * at that rate, those that are left are late, and sending them again takes nothing from the others.
  */
 public final class StoreLoad {
-    /** So few uploads fill no store. */
-    private static final int FEW = 4;
-
     /** Bounds the repeats that a store finds when it comes back from a standstill. */
     private static final int WORKERS_A_REPEAT = 4;
 
-    /** Most uploads to a store with room have ended by then, and need no order. */
-    private static final long LEAST_WAIT_MILLIS = 250;
+    private static final int LEAST_REPEATS = 4;
 
-    private final int tasks;
+    /** Most uploads to a store with room have ended by then, and need no order. */
+    private static final long MARGIN_MILLIS = 250;
+
     private long firstMillis;
     private int begun;
     private int stored;
+    private long quickestMillis;
     private double leastMillisATask = Double.POSITIVE_INFINITY;
-
-    public StoreLoad(int tasks) {
-        this.tasks = tasks;
-    }
 
     public void begin(long now) {
         firstMillis = begun++ == 0 ? now : firstMillis;
     }
 
-    public void stored(long now) {
+    /** @param tasksToCome those of the stage that have not left their slots */
+    public void stored(long tookMillis, int tasksToCome, long now) {
+        quickestMillis = stored++ == 0 ? tookMillis : Math.min(quickestMillis, tookMillis);
         // The first to end may be those with the smallest files.
-        if (2 * ++stored >= tasks && begun > 0) {
+        if (2 * stored >= begun + tasksToCome && begun > 0) {
             leastMillisATask = Math.min(leastMillisATask, (double) (now - firstMillis) / stored);
         }
     }
 
-    /** @param storing the stage's attempts that are storing now */
+    /** @param storing the stage's attempts that are storing now; one alone fills no store */
     public boolean leavesRoom(int storing, long now) {
-        return storing <= FEW || now - firstMillis > begun * leastMillisATask;
+        return storing <= 1 || now - firstMillis > begun * leastMillisATask;
     }
 
-    /**
-     * Whether, in a store with room, one more attempt may repeat its uploads.
-     *
-     * @param repeating those that may already
-     */
-    public static boolean mayRepeat(long storingForMillis, int repeating, int workers) {
-        return storingForMillis >= LEAST_WAIT_MILLIS && repeating < Math.max(FEW, workers / WORKERS_A_REPEAT);
+    /** In a store with room. */
+    public boolean isLate(long storingForMillis) {
+        return storingForMillis >= quickestMillis + MARGIN_MILLIS;
+    }
+
+    /** How many attempts may be repeating their uploads at once. */
+    public static int mostRepeats(int workers) {
+        return Math.max(LEAST_REPEATS, workers / WORKERS_A_REPEAT);
     }
 }

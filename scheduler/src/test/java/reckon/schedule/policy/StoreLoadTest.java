@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class StoreLoadTest {
-    private final StoreLoad load = new StoreLoad(400);
+    private final StoreLoad load = new StoreLoad();
 
     private void beginAll() {
         for (int task = 0; task < 400; task++) {
@@ -15,7 +15,7 @@ class StoreLoadTest {
 
     private void store(int tasks, long now) {
         for (int task = 0; task < tasks; task++) {
-            load.stored(now);
+            load.stored(now - 1_000, 0, now);
         }
     }
 
@@ -23,7 +23,8 @@ class StoreLoadTest {
     void storeThatHasFinishedNothingIsFullHoweverLongItTakes() {
         beginAll();
         assertThat(load.leavesRoom(400, 100_000)).isFalse();
-        assertThat(load.leavesRoom(4, 1_000)).isTrue();
+        assertThat(load.leavesRoom(2, 100_000)).isFalse();
+        assertThat(load.leavesRoom(1, 1_000)).isTrue();
     }
 
     @Test
@@ -50,10 +51,11 @@ class StoreLoadTest {
     }
 
     @Test
-    void onlyAShareOfTheWorkersRepeatAtOnce() {
-        assertThat(StoreLoad.mayRepeat(1_000, 49, 200)).isTrue();
-        assertThat(StoreLoad.mayRepeat(1_000, 50, 200)).isFalse();
-        assertThat(StoreLoad.mayRepeat(1_000, 3, 2)).isTrue();
-        assertThat(StoreLoad.mayRepeat(100, 0, 200)).isFalse();
+    void uploadIsNotLateBeforeTheQuickestWouldHaveEnded() {
+        beginAll();
+        store(1, 4_000);
+        store(398, 9_000);
+        assertThat(load.isLate(3_000)).isFalse();
+        assertThat(load.isLate(3_500)).isTrue();
     }
 }

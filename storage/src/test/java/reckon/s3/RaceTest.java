@@ -1,0 +1,67 @@
+package reckon.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RaceTest {
+    private static final long PATIENCE_NANOS = Duration.ofMillis(50).toNanos();
+
+    private final Semaphore repeats = new Semaphore(2);
+    private final List<Integer> begun = new CopyOnWriteArrayList<>();
+    private final List<Integer> brokenOff = new CopyOnWriteArrayList<>();
+
+    private int waitForStore(Race race, int copy, BooleanSupplier isAnswered) {
+        begun.add(copy);
+        race.setWaitingForStore(true);
+        while (!isAnswered.getAsBoolean()) {
+            if (Thread.currentThread().isInterrupted()) {
+                brokenOff.add(copy);
+                throw new IllegalStateException("interrupted");
+            }
+            LockSupport.parkNanos(1_000_000);
+        }
+        return copy;
+    }
+
+    @Test
+    void thirdCopyWinsIfTwoHang() throws InterruptedException {
+        Race race = new Race(PATIENCE_NANOS, () -> true);
+        int winner = race.run(copy -> waitForStore(race, copy, () -> copy == 2), repeats);
+        assertThat(winner).isEqualTo(2);
+        assertThat(repeats.availablePermits()).isEqualTo(2);
+    }
+
+    @Test
+    void onASlowLinkTheRepeatIsBrokenOffAndTheFirstGoesOn() throws InterruptedException {
+        Race[] race = new Race[1];
+        race[0] = new Race(10 * PATIENCE_NANOS, () -> {
+            race[0].sentSome();
+            return true;
+        });
+        int winner = race[0].run(copy -> waitForStore(race[0], copy, () -> copy == 0 && !brokenOff.isEmpty()), repeats);
+        assertThat(winner).isZero();
+        assertThat(begun).containsExactly(0, 1);
+    }
+
+    @Test
+    void requestThatBacksOffIsNotRepeated() throws InterruptedException {
+        new Race(PATIENCE_NANOS, () -> true)
+                .run(
+                        copy -> {
+                            begun.add(copy);
+                            LockSupport.parkNanos(5 * PATIENCE_NANOS);
+                            return copy;
+                        },
+                        repeats);
+        assertThat(begun).containsExactly(0);
+    }
+}
