@@ -9,8 +9,6 @@ import reckon.protocol.RunShape.Spread;
 /** Tells an attempt where its input is, and for how long to wait for pushes before it pulls. */
 final class InputSources {
     private static final int PUSH_PATIENCE_MILLIS = 100;
-    /** With a millisecond for each worker, what asking all producers may take. */
-    private static final int LONG_PULL_MILLIS = 300;
 
     /** A relayed broadcast passes several workers, each of which sends it several times. */
     private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
@@ -26,6 +24,12 @@ final class InputSources {
     /** From a worker that is busy: measured between one-core machines, where sending takes as long as computing. */
     private static final double PULL_BYTES_A_MILLISECOND = 25_000;
 
+    /** From all producers of an edge, which share the sending, so that only the reader's core limits it. */
+    private static final double GATHER_BYTES_A_MILLISECOND = 100_000;
+
+    /** With a millisecond for each worker, what asking the leader and then all producers takes. */
+    private static final int GATHER_MILLIS = 50;
+
     private static final double LOCAL_PULL_BYTES_A_MILLISECOND = 100_000;
 
     private final Run run;
@@ -40,8 +44,37 @@ final class InputSources {
         this.pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
     }
 
-    double pullMillis(long bytes) {
-        return bytes / pullBytesAMillisecond;
+    /** For a worker other than its home to get a task's input. */
+    double pullMillis(Task task) {
+        double millis = 0;
+        for (int edge : task.stage.shape.inputs()) {
+            millis += switch (run.edge(edge).spread()) {
+                case BROADCAST -> 0;
+                case FORWARD -> fromOneMillis(edge);
+                case PARTITIONED -> isGathered(edge) ? fromAllMillis(edge) : fromOneMillis(edge);
+            };
+        }
+        return millis;
+    }
+
+    /**
+     * One request to the home saves one to every producer, and a streamed block is nowhere else. But a large partition
+     * would come slowly from one busy core, and hold up the task that runs there.
+     */
+    private boolean isGathered(int edge) {
+        return !run.edge(edge).forgets() && fromAllMillis(edge) < fromOneMillis(edge);
+    }
+
+    private double fromOneMillis(int edge) {
+        return partitionBytes(edge) / pullBytesAMillisecond;
+    }
+
+    private double fromAllMillis(int edge) {
+        return GATHER_MILLIS + run.shape.roster().size() + partitionBytes(edge) / GATHER_BYTES_A_MILLISECOND;
+    }
+
+    private double partitionBytes(int edge) {
+        return (double) run.edgeBytes[edge] / run.edge(edge).partitions();
     }
 
     Order.Input inputOf(int edgeId, Task task, Member member) {
@@ -68,12 +101,8 @@ final class InputSources {
         if (isHome) {
             return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);
         }
-        // One request to the home saves one to every producer, and a streamed block is nowhere else. But a large
-        // partition would come slowly from one busy core, and hold up the task that runs there.
-        boolean isLarge = (double) run.edgeBytes[edgeId] / edge.partitions() / pullBytesAMillisecond
-                > LONG_PULL_MILLIS + run.shape.roster().size();
         boolean asksHome =
-                run.members.alive(home) != null && (edge.forgets() || (!isLarge && !run.avoided.contains(home)));
+                run.members.alive(home) != null && (edge.forgets() || (!isGathered(edgeId) && !run.avoided.contains(home)));
         return asksHome
                 ? new Order.Input(edgeId, pushPatienceMillis(edgeId), new Order.Source(home, new int[0], new long[0]))
                 : new Order.Input(edgeId, 0, null);

@@ -44,7 +44,7 @@ final class Placement {
         }
         parked.remove(task);
         task.inputBytes = bytesOver(task, Spread.PARTITIONED) + bytesOver(task, Spread.FORWARD);
-        task.pullMillis = sources.pullMillis(task.inputBytes);
+        task.pullMillis = sources.pullMillis(task);
         backlog.add(task, member);
         fresh.add(task);
     }
