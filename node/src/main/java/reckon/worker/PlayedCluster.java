@@ -188,6 +188,7 @@ final class PlayedCluster implements Effects {
                             step.state(),
                             edge -> step.pages(edge).stream().map(store::read).iterator(),
                             step.isLast()),
+                    0,
                     now));
         }
 

@@ -1,6 +1,8 @@
 package reckon.worker;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ import reckon.plan.Fold;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
@@ -245,17 +248,23 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void fold(FoldStep step) {
         CompletableFuture<Work> work = Objects.requireNonNull(works.get(step.run()));
-        var _ = work.thenApplyAsync(
-                        known -> runner.fold(
-                                Fold.of(known.plan().stages().get(step.stage())).get(step.fold()),
-                                step.state(),
-                                edge -> step.pages(edge).stream()
-                                        .map(store::read)
-                                        .iterator(),
-                                step.isLast()),
-                        foldThreads)
-                .exceptionally(_ -> new Fold.Outcome.Lost())
-                .thenAccept(outcome -> onCore(now -> core.folded(step, outcome, now)));
+        var _ = work.thenAcceptAsync(known -> fold(known.plan(), step), foldThreads)
+                .exceptionally(_ -> {
+                    onCore(now -> core.folded(step, new Fold.Outcome.Lost(), 0, now));
+                    return null;
+                });
+    }
+
+    private void fold(StagePlan plan, FoldStep step) {
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        long begunNanos = clock.getCurrentThreadCpuTime();
+        Fold.Outcome outcome = runner.fold(
+                Fold.of(plan.stages().get(step.stage())).get(step.fold()),
+                step.state(),
+                edge -> step.pages(edge).stream().map(store::read).iterator(),
+                step.isLast());
+        long millis = Math.round((clock.getCurrentThreadCpuTime() - begunNanos) / 1e6);
+        onCore(now -> core.folded(step, outcome, millis, now));
     }
 
     private void store(Job job, Computed computed, long millis) {

@@ -9,7 +9,6 @@ public final class FoldStep {
     final WorkerRun owner;
     final Folding.Pile pile;
     final List<Block> blocks;
-    final long begunMillis;
 
     private final Fold.@Nullable State state;
     private final boolean last;
@@ -18,7 +17,6 @@ public final class FoldStep {
         this.owner = owner;
         this.pile = pile;
         this.blocks = blocks;
-        this.begunMillis = owner.context.now();
         this.state = pile.state;
         this.last = last;
     }

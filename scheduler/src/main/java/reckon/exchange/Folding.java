@@ -164,10 +164,10 @@ final class Folding {
         run.effects.fold(new FoldStep(owner, pile, List.copyOf(blocks), pile.missing == 0 && pile.waiting.isEmpty()));
     }
 
-    void ended(FoldStep step, Fold.Outcome outcome) {
+    void ended(FoldStep step, Fold.Outcome outcome, long cpuMillis) {
         Pile pile = step.pile;
         pile.busy = false;
-        pile.spentMillis += run.now() - step.begunMillis;
+        pile.spentMillis += cpuMillis;
         steps--;
         step.blocks.forEach(Block::release);
         switch (outcome) {

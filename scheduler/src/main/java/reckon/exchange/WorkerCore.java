@@ -109,10 +109,11 @@ public final class WorkerCore {
         returnedTo(run);
     }
 
-    public void folded(FoldStep step, Fold.Outcome outcome, long nowMillis) {
+    /** @param cpuMillis what an idle worker would need for the step. Here it shared its core with a task. */
+    public void folded(FoldStep step, Fold.Outcome outcome, long cpuMillis, long nowMillis) {
         session.setClock(nowMillis);
         WorkerRun run = step.owner;
-        run.folding.ended(step, outcome);
+        run.folding.ended(step, outcome, cpuMillis);
         returnedTo(run);
     }
 

@@ -101,8 +101,8 @@ final class InputSources {
         if (isHome) {
             return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);
         }
-        boolean asksHome =
-                run.members.alive(home) != null && (edge.forgets() || (!isGathered(edgeId) && !run.avoided.contains(home)));
+        boolean asksHome = run.members.alive(home) != null
+                && (edge.forgets() || (!isGathered(edgeId) && !run.avoided.contains(home)));
         return asksHome
                 ? new Order.Input(edgeId, pushPatienceMillis(edgeId), new Order.Source(home, new int[0], new long[0]))
                 : new Order.Input(edgeId, 0, null);

@@ -48,7 +48,7 @@ class FoldingTest implements Fold.State {
     }
 
     private void endStep(Fold.Outcome outcome) {
-        worker.core.folded(worker.steps.getLast(), outcome, worker.nowMillis);
+        worker.core.folded(worker.steps.getLast(), outcome, 80, worker.nowMillis);
     }
 
     @Test
@@ -61,7 +61,7 @@ class FoldingTest implements Fold.State {
         Job job = worker.jobs.getFirst();
         assertThat(job.folded()).containsEntry(0, this);
         assertThat(job.unfolded(0, 0)).containsExactly(second);
-        assertThat(job.foldedMillis).isEqualTo(200);
+        assertThat(job.foldedMillis).as("the processor's time, not the clock's").isEqualTo(80);
     }
 
     @Test

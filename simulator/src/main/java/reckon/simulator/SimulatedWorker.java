@@ -199,7 +199,12 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                         step.stage(), pages.stream().mapToLong(Page::bytes).sum());
         // The state changes as the step begins, so that a job which takes it too early counts these pages twice.
         Fold.Outcome outcome = folds.fold(step, pages, simulation.foldFate.apply(this, step));
-        after(0, () -> compute(seconds, () -> false, () -> core.folded(step, outcome, events.millis())));
+        after(
+                0,
+                () -> compute(
+                        seconds,
+                        () -> false,
+                        () -> core.folded(step, outcome, Math.round(seconds * 1000), events.millis())));
     }
 
     @Override
