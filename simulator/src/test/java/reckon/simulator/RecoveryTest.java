@@ -428,6 +428,20 @@ class RecoveryTest {
                 .noneMatch(attempt -> attempt.worker().equals("m2w0"));
     }
 
+    /** From the home alone it would take 3 s to come, and that would not be worth it. */
+    @Test
+    void aHomeThatIsOnlyTwiceAsSlowShedsALargePartition() {
+        var plan = new PlanBuilder();
+        plan.stage(24, 1, plan.hash(plan.stage(80, 0.5), 24, 24 * 80_000_000L));
+        Scenario night = scenario(plan.build());
+        night.faults.slowDown(night.machine(2), 2, Faults.FOR_GOOD);
+        night.run();
+
+        assertThat(attempts(night, 1, State.FINISHED))
+                .filteredOn(attempt -> attempt.worker().equals("m2w0"))
+                .hasSize(2);
+    }
+
     @Test
     void aHopBetweenStagesCostsAboutAMillisecond() {
         var plan = new PlanBuilder();
