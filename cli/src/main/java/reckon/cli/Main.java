@@ -11,7 +11,11 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
+import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
 import reckon.client.NoMajorityException;
+import reckon.local.Layout;
+import tools.jackson.databind.JsonNode;
 import reckon.plan.ReckonException;
 
 @Command(
@@ -66,7 +70,17 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && arguments[0].equals("run")) {
+            Thread.ofPlatform().name("codecs").daemon().start(Main::buildCodecs);
+        }
         System.exit(execute(arguments));
+    }
+
+    /** This takes as long as reading the options, and can go on beside it. */
+    private static void buildCodecs() {
+        var _ = ApiJson.MAPPER.readerFor(JsonNode.class);
+        var _ = ApiJson.MAPPER.readerFor(Layout.class);
+        var _ = ApiJson.MAPPER.writerFor(PipelineRequest.class);
     }
 
     static int execute(String[] arguments) {
