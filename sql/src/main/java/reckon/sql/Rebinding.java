@@ -33,10 +33,6 @@ final class Rebinding {
             "!~~",
             "round",
             "hash",
-            "row_number",
-            "rank",
-            "dense_rank",
-            "ntile",
             "count",
             "count_star",
             "sum",
@@ -44,13 +40,20 @@ final class Rebinding {
             "min",
             "max");
 
+    /** The only window functions of which that is known. */
+    private static final Set<String> RANKINGS = Set.of("row_number", "rank", "dense_rank", "ntile");
+
+    /** Every window function has these fields. They are null unless its frame is a RANGE with offsets. */
+    private static final List<String> RANGE_OFFSETS = List.of("sql_range_start_boundary", "sql_range_end_boundary");
+
     private Rebinding() {}
 
     static boolean isPlain(JsonNode plan) {
         return Nodes.all(plan).stream()
-                .allMatch(node -> PLAIN.contains(Nodes.function(node))
-                        && !node.has("sql_range_start_boundary")
-                        && !node.has("sql_range_end_boundary"));
+                .allMatch(node -> RANGE_OFFSETS.stream().anyMatch(node::has)
+                        ? RANKINGS.contains(Nodes.function(node))
+                                && RANGE_OFFSETS.stream().noneMatch(node::hasNonNull)
+                        : PLAIN.contains(Nodes.function(node)));
     }
 
     /** DuckDB's plan for the operators over empty inputs. */
