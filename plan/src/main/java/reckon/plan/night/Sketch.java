@@ -1,7 +1,9 @@
 package reckon.plan.night;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The smallest hashes of a set. Two sets that share a member either both sample it or both do not, however they are
@@ -13,13 +15,18 @@ import java.util.Set;
 public record Sketch(long limit, List<Long> hashes) {
     /** The sketch of all the sets together, with at most so many hashes. */
     static Sketch union(List<Sketch> sketches, int size) {
-        long common = sketches.stream().mapToLong(Sketch::limit).reduce(Long.MAX_VALUE, Math::min);
-        List<Long> all = sketches.stream()
-                .flatMap(sketch -> sketch.upTo(common).stream())
-                .sorted()
-                .distinct()
-                .toList();
-        return new Sketch(common, all).cutTo(size);
+        long limit = sketches.stream().mapToLong(Sketch::limit).reduce(Long.MAX_VALUE, Math::min);
+        // The limit falls as hashes come, so most of each later sketch is never looked at.
+        NavigableSet<Long> smallest = new TreeSet<>();
+        for (Sketch sketch : sketches) {
+            for (long hash : sketch.upTo(limit)) {
+                if (smallest.add(hash) && smallest.size() > size) {
+                    smallest.removeLast();
+                    limit = smallest.last();
+                }
+            }
+        }
+        return new Sketch(limit, List.copyOf(smallest));
     }
 
     Sketch cutTo(int size) {
