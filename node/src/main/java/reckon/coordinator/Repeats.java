@@ -29,9 +29,10 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 new PublishedRuns(committed).lineFrom(submission.request().replaces());
         List<Run> rivals =
                 committed.stream().filter(run -> !replaced.contains(run)).toList();
+        // A run that may bill again can share the identity of others: a later one is compared with the files of each.
         return billing.night(
                 submission.time(),
-                identity -> distinguish(identity, committed),
+                identity -> submission.request().again() ? identity : distinguish(identity, committed),
                 new FormerDigests(submission.request(), billing).among(rivals));
     }
 
