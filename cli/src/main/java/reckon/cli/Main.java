@@ -15,8 +15,8 @@ import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
 import reckon.client.NoMajorityException;
 import reckon.local.Layout;
-import tools.jackson.databind.JsonNode;
 import reckon.plan.ReckonException;
+import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "reckon",

@@ -10,11 +10,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
-import reckon.api.PipelineRequest;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.Ports;
-import reckon.coordinator.Rehearsal;
 import reckon.input.InputRoots;
 import reckon.local.Installation;
 import reckon.local.Layout;
@@ -22,6 +20,7 @@ import reckon.local.TemporaryCluster;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
+import reckon.sample.MadeUpJob;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
 import reckon.worker.WorkerNode;
@@ -29,7 +28,11 @@ import reckon.worker.WorkerNode;
 /** The launcher records this once for each build, as the JVM's ahead-of-time cache. */
 @Command(name = "rehearse", hidden = true, description = "Plays coordinator, workers and client in one process.")
 final class RehearseCommand implements Callable<Integer> {
-    private static final int ROWS_PER_FILE = 100_000;
+    private static final int ROWS = 1_000_000;
+    private static final int ROW_GROUPS = 8;
+
+    /** Not the usual spelling of loopback, so a client speaks TLS to it. */
+    private static final String LOOPBACK_WITH_TLS = "[::ffff:127.0.0.1]";
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -50,14 +53,7 @@ final class RehearseCommand implements Callable<Integer> {
             try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
                     var _ = worker("one", folder, address, credentials);
                     var _ = worker("two", folder, address, credentials)) {
-                return playClient(
-                        folder,
-                        List.of(
-                                "--cluster",
-                                address.toString(),
-                                "--credentials",
-                                credentials.folder().toString(),
-                                "--json"));
+                return playClient(folder, address, credentials);
             }
         } finally {
             FileUtils.deleteQuietly(folder.toFile());
@@ -81,11 +77,17 @@ final class RehearseCommand implements Callable<Integer> {
                 settings, credentials, List.of(SiteMessage.class), new SiteService(settings.inputRoots())::handle);
     }
 
-    private static int playClient(Path folder, List<String> cluster) throws IOException, InterruptedException {
-        PipelineRequest request = Rehearsal.prepare(folder.resolve("input"), ROWS_PER_FILE);
-        String pipeline =
-                Files.writeString(folder.resolve("pipeline.sql"), request.sql()).toString();
-        List<String> planning = List.of(pipeline, "--input", request.input(), "--set", "since=2020-01-01");
+    private static int playClient(Path folder, Address coordinator, Credentials credentials)
+            throws IOException, InterruptedException {
+        Path input = folder.resolve("input");
+        MadeUpJob.write(input, 0, ROWS, ROW_GROUPS);
+        Path pipeline = Files.writeString(folder.resolve("pipeline.sql"), MadeUpJob.sql());
+        List<String> planning = List.of(pipeline.toString(), "--input", input.toString(), "--set", "unread=1");
+        // The workers' port turns the client away, but only after the handshake that a real cluster would need.
+        String addresses =
+                LOOPBACK_WITH_TLS + ":" + Ports.forWorkers(coordinator).port() + "," + coordinator;
+        List<String> cluster = List.of(
+                "--cluster", addresses, "--credentials", credentials.folder().toString(), "--json");
         int worstExitCode = Stream.of(
                         List.of(List.of("explain"), planning, cluster),
                         List.of(List.of("run", "--key", "first"), planning, cluster),
