@@ -26,10 +26,15 @@ final class CsvAdmission {
     CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options) {
         this.surveyed = surveyed;
         this.fields = fields;
+        long bare = surveyed.stream()
+                .filter(file ->
+                        Objects.requireNonNull(file.layout().csv()).header().isEmpty())
+                .count();
         CsvSource.check(
                 AgreedFile.examples(surveyed).stream()
                         .map(file -> new CsvSource.Example(file.file().path(), file.layout(), file.hasRows()))
                         .toList(),
+                bare * 2 <= surveyed.size(),
                 options);
         Map<String, List<Layout.Field>> votes = CsvVoters.votesOf(surveyed);
         fields.stream()

@@ -18,7 +18,7 @@ import reckon.plan.SortKey;
 import reckon.plan.Type;
 
 /**
- * Refuses a pipeline that orders numbers which were detected as text, where 9 is more than 10. Whatever else takes them
+ * Refuses a pipeline that orders numbers or dates which were detected as text, where 9 is more than 10. Whatever else takes them
  * for numbers fails to bind, and a pipeline that casts them itself is right.
  */
 final class TextOrders {
@@ -45,7 +45,7 @@ final class TextOrders {
                     throw new ReckonException(
                             ReckonException.Kind.USAGE,
                             "The statement at line " + step.line()
-                                    + " would order numbers as text, where 9 is more than" + " 10. " + reason
+                                    + " would order numbers or dates as text, where 9 is more than" + " 10. " + reason
                                     + CsvHints.ADVICE + " If text is meant, declare it as VARCHAR.");
                 });
             }

@@ -156,6 +156,25 @@ class CsvChecksTest extends InputFixture {
     }
 
     @Test
+    void aPointThatMayMarkThousandsIsFoundBeyondTheHead() throws Exception {
+        input.write("a.csv", "id;kg\n" + "1;980\n".repeat(300_000) + "2;1.000\n");
+        for (String types : List.of("{id: 'INT'}", "{kg: 'DECIMAL(9,3)'}", "{kg: 'DOUBLE'}")) {
+            assertFails(
+                    DATA, () -> input.scan(input.pin("a.csv", "types", types)), "line 300002", "thousands or decimals");
+        }
+    }
+
+    @Test
+    void aFileWithoutItsHeaderIsNotReadInAnOrderThatNoHeaderHas() throws Exception {
+        input.write("a.csv", "id,who,kg\nS1,Acme,5\n");
+        input.write("b.csv", "S2,Beta,6\n");
+        assertFails(
+                DATA, () -> input.pin("*.csv", "columns", "{who: 'TEXT', id: 'TEXT', kg: 'INT'}"), "b.csv", "order");
+        assertThat(input.scan(input.pin("*.csv", "columns", "{id: 'TEXT', who: 'TEXT', kg: 'INT'}")))
+                .hasSize(2);
+    }
+
+    @Test
     void aByteOrderMarkOverrulesTheNamedEncoding() throws Exception {
         String text = "name,kg\nO’Neil €,1\n";
         input.write("a.csv", text.getBytes(Charset.forName("windows-1252")));

@@ -11,6 +11,7 @@ import reckon.input.Layout;
 import reckon.input.OpenFile;
 import reckon.input.csv.TextReason.Content;
 import reckon.input.text.DayOrder;
+import reckon.input.text.PointDoubt;
 import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
 import reckon.plan.Type;
@@ -26,6 +27,10 @@ public final class ColumnTypes {
     /** A number that needs an option, or has more than digits: 12,50, (45.10), $5 or 5 kg. */
     private static final Pattern AMOUNT = Pattern.compile(
             "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?(\\h?[-)%\\p{Sc}]|\\h\\p{L}{1,4})?");
+
+    /** One that needs a format: 04.01.27, 04-Jan-27 or Jan 4, 2027. */
+    private static final Pattern DATE = Pattern.compile(
+            "([0-3]?\\d[-./ ]+([0-3]?\\d|\\p{L}{3,9})[-./ ]+\\d\\d|\\p{L}{3,9}\\.? [0-3]?\\d,? \\d\\d)(\\d\\d)?([ T,]+\\d\\d?[:.].*)?");
 
     /** Among fewer numbers, a text such as 12a shows that they are codes too. */
     private static final int VALUES_FOR_AN_ODD_ONE = 10;
@@ -73,7 +78,8 @@ public final class ColumnTypes {
         // Dates whose order is open are dates all the same, and a scan asks for their format.
         DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
         TypeDetection detection = new TypeDetection(
-                column.spelling().with(order == DayOrder.UNKNOWN ? DayOrder.DAY_FIRST : order), options.candidates());
+                column.spelling().with(order == DayOrder.UNKNOWN ? DayOrder.DAY_FIRST : order, PointDoubt.NONE),
+                options.candidates());
         boolean mayHaveBadRows =
                 options.storesRejects() || (position == 0 && dialect.columns().size() > 1);
         Type guess = detection.typeOf(first);
@@ -107,7 +113,7 @@ public final class ColumnTypes {
                 words++;
             } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
                 values++;
-            } else if (AMOUNT.matcher(text).matches()) {
+            } else if (AMOUNT.matcher(text).matches() || DATE.matcher(text).matches()) {
                 amounts++;
             } else if (detection.isValue(text)) {
                 return Content.CODES;

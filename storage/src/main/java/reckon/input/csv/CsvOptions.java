@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import reckon.input.ReadOptions;
 import reckon.input.text.DayOrder;
+import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;
 import reckon.input.text.TypeDetection;
 import reckon.plan.ReckonException;
@@ -116,7 +117,8 @@ public record CsvOptions(
                 thousands,
                 given.text("dateformat", ""),
                 given.text("timestampformat", ""),
-                DayOrder.UNKNOWN);
+                DayOrder.UNKNOWN,
+                PointDoubt.NONE);
     }
 
     private static List<Type> candidates(ReadOptions given) {

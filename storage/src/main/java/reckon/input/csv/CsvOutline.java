@@ -5,8 +5,12 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import reckon.input.OpenFile;
 import reckon.input.text.DayOrder;
+import reckon.input.text.PointDoubt;
 import reckon.plan.ReckonException;
 
 /**
@@ -20,6 +24,13 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
     private static final int ENOUGH_ROWS = 2;
     private static final long PIECE_BYTES = 32 << 20;
 
+    private static final Predicate<String> DECIMAL_POINT =
+            Pattern.compile(" *-?\\d+\\.\\d+ *").asMatchPredicate();
+    private static final Predicate<String> DECIMAL_COMMA =
+            Pattern.compile(" *-?[\\d.]+,\\d+ *").asMatchPredicate();
+    private static final Predicate<String> BELOW_THOUSAND =
+            Pattern.compile(" *-?[1-9]\\d{0,2} *").asMatchPredicate();
+
     public static CsvOutline of(OpenFile stored, CsvOptions options) {
         CsvFile file = new CsvFile(stored, options.rules().encoding(), false);
         for (int bytes = HEAD_BYTES; ; bytes *= 16) {
@@ -32,10 +43,9 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                     if (options.storesRejects() && head.isWhole()) {
                         checkIsData(dialect, records);
                     }
-                    DottedThousands.check(records, dialect, options);
                     boolean cut = file.isPlain() && dialect.canBeCut();
                     return new CsvOutline(
-                            withDayOrders(dialect, records),
+                            withSpellings(dialect, records, options),
                             head.isWhole() ? records.lines() : (long) (Math.max(1, records.lines()) / head.share()),
                             cut ? (int) Math.max(1, Math.ceilDiv(stored.size(), PIECE_BYTES)) : 1);
                 }
@@ -54,11 +64,30 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
         }
     }
 
-    private static CsvDialect withDayOrders(CsvDialect dialect, HeadRecords records) {
+    private static CsvDialect withSpellings(CsvDialect dialect, HeadRecords records, CsvOptions options) {
+        Predicate<Predicate<String>> hasAny =
+                test -> IntStream.range(0, dialect.columns().size())
+                        .anyMatch(position -> records.texts(position).anyMatch(test));
+        String delimiter = dialect.syntax().delimiter();
+        boolean pointIsSure = options.namesPoint()
+                || delimiter.equals(",")
+                || hasAny.test(DECIMAL_POINT.and(text -> !PointDoubt.mayBeGrouped(text)));
+        boolean hasCommas = !pointIsSure && hasAny.test(DECIMAL_COMMA);
         List<CsvColumn> columns = new ArrayList<>();
         for (CsvColumn column : dialect.columns()) {
-            DayOrder order = DayOrder.shownBy(records.texts(columns.size()).iterator());
-            columns.add(column.with(null, column.spelling().with(order)));
+            int position = columns.size();
+            // Weights in grams have three decimals throughout, and such a type says that they are expected.
+            boolean expected = !delimiter.equals(";")
+                    || options.fixedType(column, position)
+                            .filter(type -> type.scale() >= 3)
+                            .isPresent();
+            PointDoubt doubt = pointIsSure
+                    ? PointDoubt.NONE
+                    : expected && !hasCommas && records.texts(position).noneMatch(BELOW_THOUSAND)
+                            ? PointDoubt.WITH_FEW_DECIMALS
+                            : PointDoubt.ALWAYS;
+            DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
+            columns.add(column.with(null, column.spelling().with(order, doubt)));
         }
         return dialect.with(columns);
     }

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import reckon.input.Layout;
 import reckon.input.ReadOptions;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Type;
@@ -54,7 +55,7 @@ public final class CsvSource {
     private CsvSource() {}
 
     /** Refuses a file that is not data of this source, such as an error page or the start of a broken transfer. */
-    public static void check(List<Example> examples, ReadOptions options) {
+    public static void check(List<Example> examples, boolean mostHaveHeaders, ReadOptions options) {
         Set<List<Object>> seen = new HashSet<>();
         List<Example> files = examples.stream()
                 .filter(file -> seen.add(List.of(
@@ -73,8 +74,9 @@ public final class CsvSource {
                 .filter(Example::hasRecords)
                 .map(file -> file.dialect().header().strip())
                 .collect(Collectors.toSet());
-        boolean anyHeader =
-                files.stream().anyMatch(file -> !file.dialect().header().isEmpty());
+        List<Example> headed = files.stream()
+                .filter(file -> !file.dialect().header().isEmpty())
+                .toList();
         for (Example file : files) {
             if (!file.hasRecords && !file.dialect().header().isEmpty()) {
                 checkLoneHeader(file, tables, unionByName);
@@ -83,14 +85,29 @@ public final class CsvSource {
                         && !headers.contains(file.dialect().header().strip())) {
                     throw file.failure("is not that of a file with records, and no record follows it");
                 }
-            } else if (anyHeader && file.dialect().startsWithWords()) {
+            } else if (!headed.isEmpty() && file.dialect().startsWithWords()) {
                 throw file.failure("starts with a line that has no number and none of the columns "
                         + String.join(", ", declared.given()) + ", while other files have a header");
+            } else if (mostHaveHeaders
+                    && declared.isComplete()
+                    && file.hasRecords
+                    && file.dialect().header().isEmpty()) {
+                checkDeclaredOrder(file, headed, declared.given());
             }
         }
         checkRelated(files, tables);
         if (options.has("names")) {
             checkSameOrder(files);
+        }
+    }
+
+    /** A file without a header goes by the declared order. If it is the exception, some header must have that order too. */
+    private static void checkDeclaredOrder(Example bare, List<Example> headed, List<String> declared) {
+        List<String> keys = Lists.map(declared, Layout::keyOf);
+        if (headed.stream()
+                .noneMatch(file -> Lists.map(file.names(), Layout::keyOf).equals(keys))) {
+            throw bare.failure("has no header, and that of " + headed.getFirst().path
+                    + " is not in the order of the option columns. Give it a header, or declare that order");
         }
     }
 

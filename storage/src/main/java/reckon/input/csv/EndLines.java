@@ -21,6 +21,8 @@ final class EndLines {
 
     private static final Predicate<String> DASHES =
             Pattern.compile("[-=_+ ]{3,}").asMatchPredicate();
+    private static final Predicate<String> ROW_COUNT =
+            Pattern.compile("\\(\\d+ rows?( affected)?\\)").asMatchPredicate();
     private static final Predicate<String> CODE =
             Pattern.compile("(?=.*\\d)\\S+").asMatchPredicate();
     private static final Predicate<String> SENTENCE = Pattern.compile(" |^<").asPredicate();
@@ -95,6 +97,9 @@ final class EndLines {
         String all = String.join("", fields);
         if (DASHES.test(all)) {
             return "a line of dashes";
+        }
+        if (ROW_COUNT.test(all)) {
+            return "a database's count of rows";
         }
         TotalsLine totals = new TotalsLine(fields, dialect);
         long offset = line.record.offset();

@@ -220,7 +220,8 @@ final class TableStart {
             }
         } else if (!hasWordAboveValues(line)
                 && !hasMismatch(line, true, TableStart::isValue)
-                && !hasPeriodsAsNames(line)) {
+                && !hasPeriodsAsNames(line)
+                && !headsAnIndex(line)) {
             return false;
         }
         throw undecided(line);
@@ -238,6 +239,14 @@ final class TableStart {
     /** Such as {@code id,2026} above amounts. */
     private boolean hasPeriodsAsNames(Line line) {
         return line.fields().stream().filter(TableStart::isValue).allMatch(PERIOD) && hasMismatch(line, true, PERIOD);
+    }
+
+    /** As pandas writes it: no name above the row number 0. */
+    private boolean headsAnIndex(Line line) {
+        return line.fields().getFirst().isEmpty()
+                && lines.below(line).stream()
+                        .limit(1)
+                        .anyMatch(next -> next.fields().indexOf("0") == 0);
     }
 
     /** Such as {@code S1} above {@code S2}, or {@code Kiel} above {@code Kiel}. A second header is another matter. */

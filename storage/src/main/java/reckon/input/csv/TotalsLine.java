@@ -72,6 +72,8 @@ final class TotalsLine {
         boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
+        // Subtotals without a label have some of its gaps.
+        Sums full = new Sums();
         try (CsvFile.Text text = file.text(new ByteRange(0, file.size()))) {
             TextBuffer buffer = new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE);
             Records records = new Records(dialect, buffer, _ -> {});
@@ -83,6 +85,11 @@ final class TotalsLine {
                     } else if (records.offsetOf(row) >= stretch.start()) {
                         all.add(other);
                         part.add(other);
+                        if (positions()
+                                .noneMatch(at -> fields.get(at).isEmpty()
+                                        && other.get(at).isEmpty())) {
+                            full.add(other);
+                        }
                     }
                     if ((!mayBeSubtotal || all.hasOwnText())
                             && Arrays.stream(amounts).allMatch(all::isFarBeyond)) {
@@ -91,7 +98,9 @@ final class TotalsLine {
                 }
             }
         }
-        return all.areMet(outermost) || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
+        return all.areMet(outermost)
+                || (fields.getFirst().isEmpty() && full.areMet(outermost))
+                || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
     }
 
     private final class Sums {
@@ -141,13 +150,24 @@ final class TotalsLine {
                     .max()
                     .orElse(0);
             boolean gap = positions().anyMatch(at -> fields.get(at).isEmpty() && (at == 0 || !hasGaps[at]));
+            boolean bare = ofWholeTable
+                    && label >= 0
+                    && BARE_LABEL.matcher(fields.get(label)).matches();
+            if (bare
+                    && label == 0
+                    && gap
+                    && rows >= ADDENDS
+                    && !hasOwnText()
+                    && !fields.getFirst().equalsIgnoreCase("all")) {
+                // A sheet with hidden rows shows another sum than it saves.
+                return true;
+            }
             if (positions().skip(1).anyMatch(this::isOwn)) {
                 return count >= ADDENDS_BESIDE_OWN_VALUES && (label >= 0 || gap);
             }
             if (label < 0) {
                 return gap && count >= ADDENDS - (isOwn(0) ? 0 : Math.min(2, fields.size() - 2));
             }
-            boolean bare = ofWholeTable && BARE_LABEL.matcher(fields.get(label)).matches();
             return count >= (isOwn(0) ? ADDENDS : bare ? 1 : gap ? 2 : ADDENDS);
         }
     }

@@ -41,6 +41,9 @@ final class NumberText {
                     && NOT_FINITE.matcher(text).matches();
             return fits ? new Exact(text, null) : null;
         }
+        if (spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text)) {
+            return null;
+        }
         return type.isFloatingPoint() ? floating(number, text.startsWith("-")) : exact(number);
     }
 

@@ -33,7 +33,8 @@ public final class TextType {
     TextType(Type type, Spelling spelling, Strictness strictness) {
         this.type = type;
         this.spelling = spelling;
-        point = (byte) spelling.point();
+        // No text has a zero, so a point that is in doubt is never usual.
+        point = spelling.doubt().holdsFor(type) ? 0 : (byte) spelling.point();
         readsIso = TimeText.readsIso(type, spelling);
         usualDigits = switch (type.kind()) {
             case BIGINT -> 18;
@@ -89,6 +90,11 @@ public final class TextType {
                             : isDate
                                     ? "Give its format, as in dateformat = '%d/%m/%Y'"
                                     : "Give its format, as in timestampformat = '%d/%m/%Y %H:%M'");
+        }
+        if (spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text)) {
+            return Optional.of(
+                    "Its point can mark thousands or decimals. Give thousands = '.' and decimal_separator = ',',"
+                            + " or decimal_separator = '.'");
         }
         if (text.matches(".*\\d[eE]\\+?\\d+")) {
             return Optional.of("A spreadsheet writes a long number so, and loses its last digits");

@@ -120,7 +120,8 @@ class TextTypeTest {
                     .format(new BigDecimal(cents, 2));
             TextType reader = TextType.of(
                     Type.decimal(cents.bitLength() < 59 ? 18 : 38, 2),
-                    new Spelling(symbols.getDecimalSeparator(), marks.getLast(), "", "", DayOrder.UNKNOWN),
+                    new Spelling(
+                            symbols.getDecimalSeparator(), marks.getLast(), "", "", DayOrder.UNKNOWN, PointDoubt.NONE),
                     true);
             assertThat(stored(reader, text)).as(text).contains(cents);
             int point = text.indexOf(symbols.getDecimalSeparator());
@@ -156,7 +157,8 @@ class TextTypeTest {
             List<String> form = pick(random, forms);
             String text =
                     DateTimeFormatter.ofPattern(form.getFirst(), Locale.ROOT).format(time);
-            TextType reader = TextType.of(TIMESTAMP, new Spelling('.', "", "", form.getLast(), DayOrder.UNKNOWN), true);
+            TextType reader = TextType.of(
+                    TIMESTAMP, new Spelling('.', "", "", form.getLast(), DayOrder.UNKNOWN, PointDoubt.NONE), true);
             assertThat(stored(reader, text)).as(text).contains(BigInteger.valueOf(second * 1_000_000));
             String damaged = pick(
                     random,
