@@ -33,6 +33,7 @@ Say what is accepted, and refuse the rest ("Read every CSV dialect with one read
 | A line of totals, with detected types? | The first column is always checked, and words that are at most half of it do not make it text. | Checking every detected column would fail nights for columns that nobody reads. A list of words such as Total would refuse the control file `total,30`. So see [below](#lines-whose-values-fit). |
 | Is `1.10` a code? | Only if `1.1` is in the same sample. | Every amount in cents has such zeros. |
 | `01/02/2027`? | The file's own start must show the order. | 0.2.0 lent one file's order to all with the same header. |
+| `1.250` in a file with semicolons? | The head says whether the point is in doubt, and then no such value fits, in any row. | 0.3.0 refused at admission, by the values in the head. It missed a file whose first thousand came later, and took `1.000` for the integer 1. |
 | `Depot 7,,` directly above words? | Refused without a declared name. | It cannot be told from the header `id,,` above a record of words. |
 | UTF-8 without a mark, under `encoding = 'windows-1252'`? | Refused if the whole file is UTF-8 and has more than ASCII, or one field is and has a Latin letter, a sign or two letters in a row. | Reading it as named, our first choice, made a second customer `KÃ¶ln` when one depot changed its export. Real Windows-1252 is almost never UTF-8 throughout, but a field can be: `Fuß“` and `CAFÉ’S` are, as a letter of N'Ko and a phonetic one. |
 
@@ -56,11 +57,12 @@ the more records it must be the sum of, since `10`, `20`, `30` is what people wr
 | No label and no first field | 3 in two columns, 2 in three, 1 in more |
 | Other values of its own | 10 |
 
+A `ROLLUP` has subtotals without a label, so a line without a first field is also compared with the records that lack its gaps.
 The second reading stops once the addends are ten times the suspect, so an ordinary record costs a few rows. Where the records start with codes, a label in
 that place needs no sum at all. What stays a record, since nothing tells it from one: `,30` under two rows, `END,,`, and a note directly under a column of names.
 
 We tried the rules on 4,000 clean files of 1 to 12 rows with small numbers, gaps, and customers of whom four in eleven had names such as `Total` or `All Star`.
-The first version took three addends beside any other values, and refused 58: a count of parcels is often the sum of three others. Now 1 are refused.
+The first version took three addends beside any other values, and refused 58: a count of parcels is often the sum of three others. Now 2 are refused.
 
 Spark doubles a backslash inside quotes, so `"c:\\dir, x"` was read with two. The bytes are well-formed either way, and a Windows share does start with two, so
 only Spark's file name makes it an error (`SparkEscapes`).
@@ -77,14 +79,20 @@ of a million estimated rows got no task. The cases of a few lines had never been
 
 ## Size
 
-We expected the code to shrink, and it grew. The guesses went, but DuckDB had also supplied the other dialects, type detection and `strptime`.
+We expected the code to shrink, and it has grown in each release. DuckDB had also supplied the other dialects, type detection and `strptime`.
+The figure that stood here for 0.3.0, 3,824, was not that of the release. These count `input.csv`, `input.text`, `input.Csv*` and `TextOrders`.
 
-| Lines | 0.2.0 | Now |
-|---|---|---|
-| Finding the header and dialect, and the survey | 979 | 751 |
-| Text to values, and detecting types | 246 | 817 |
-| Splitting, encodings, options, checks, rejects, messages | 843 | 2,256 |
-| All | 2,068 | 3,824 |
+| Lines | 0.2.0 | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| Finding the header and dialect, and the survey | 979 | 956 | 1,046 |
+| Text to values, and detecting types | 246 | 927 | 1,054 |
+| Splitting, encodings, options, rejects | 843 | 1,810 | 2,176 |
+| Refusing what is well-formed and yet wrong, and hints | in those | 570 | 941 |
+| All | 2,068 | 4,263 | 5,217 |
+
+The fourth row is where the guesses now are. They differ from the old ones in that they only refuse: none changes a value or drops a line. We looked for some to
+delete, and each stops a wrong bill that a test holds. What went was a separate check of dotted thousands, a hand-written stream, and second copies of choosing voters,
+picking example files, counting lines and deciding whether a type is fixed. `java.time`'s parser could replace perhaps 70 lines of `TimeText`; that was not tried.
 
 ## Speed
 
