@@ -24,7 +24,7 @@ final class BestRows {
     /** The table names a row by its chunk, above this many bits for its place in the chunk. */
     private static final int ROW_BITS = 15;
 
-    private static final int MAX_CHUNK_ROWS = 1 << ROW_BITS;
+    static final int MAX_CHUNK_ROWS = 1 << ROW_BITS;
     private static final int MAX_CHUNKS = 1 << (Integer.SIZE - 1 - ROW_BITS);
     private static final int MIN_CHUNK_ROWS = 2048;
     private static final int MIN_CHUNK_BYTES = 1 << 20;
@@ -32,6 +32,7 @@ final class BestRows {
     /** Losers are dropped once they outnumber the winners and take this much. */
     private static final long MIN_GARBAGE_BYTES = 1 << 20;
 
+    /** @param keys each is made when it is first compared */
     private record Chunk(Batch rows, Vector[] keys, boolean[] lost) {
         Batch winners() {
             int[] positions = new int[lost.length];
@@ -98,15 +99,22 @@ final class BestRows {
         Batch batch = pending.take();
         heldBytes += Batches.sizeInBytes(batch) + batch.rows();
         for (int from = 0; from < batch.rows(); from += MAX_CHUNK_ROWS) {
-            absorb(Batches.slice(batch, from, Math.min(MAX_CHUNK_ROWS, batch.rows() - from)));
+            var _ = absorb(Batches.slice(batch, from, Math.min(MAX_CHUNK_ROWS, batch.rows() - from)));
         }
     }
 
-    private void absorb(Batch batch) {
+    /**
+     * In place of {@link #add} and {@link #finish}, for a caller that holds the rows itself. It takes up to {@link
+     * #MAX_CHUNK_ROWS}, and returns which of them have lost, to which later calls add.
+     */
+    boolean[] absorb(Batch batch) {
         if (chunks.size() == MAX_CHUNKS) {
             throw new ReckonException(ReckonException.Kind.MEMORY, "One task cannot hold " + heldRows + " rows");
         }
-        Chunk chunk = new Chunk(batch, ordering.keysOf(batch), new boolean[batch.rows()]);
+        Chunk chunk = new Chunk(batch, new Vector[ordering.size()], new boolean[batch.rows()]);
+        for (int column = 0; column < keyCount; column++) {
+            make(chunk, column);
+        }
         int firstName = chunks.size() << ROW_BITS;
         chunks.add(chunk);
         heldRows += batch.rows();
@@ -116,6 +124,23 @@ final class BestRows {
         for (int from = 0; from < hashes.length; from += HashSlots.PREFETCHED_ROWS) {
             insert(chunk, firstName, hashes, from, Math.min(hashes.length, from + HashSlots.PREFETCHED_ROWS));
         }
+        return chunk.lost();
+    }
+
+    private void make(Chunk chunk, int column) {
+        if (chunk.keys()[column] == null) {
+            chunk.keys()[column] = ordering.keyOf(chunk.rows(), column);
+        }
+    }
+
+    private boolean beats(Chunk chunk, int row, Chunk holder, int heldRow) {
+        int order = 0;
+        for (int column = keyCount; order == 0 && column < ordering.size(); column++) {
+            make(chunk, column);
+            make(holder, column);
+            order = ordering.compare(chunk.keys(), row, holder.keys(), heldRow, column, column + 1);
+        }
+        return order < 0;
     }
 
     private void insert(Chunk chunk, int firstName, long[] hashes, int from, int to) {
@@ -136,10 +161,9 @@ final class BestRows {
         for (; slots.get(slot) != HashSlots.FREE; slot = slots.findAfter(hash, slot)) {
             Chunk holder = chunks.get(slots.get(slot) >>> ROW_BITS);
             int heldRow = slots.get(slot) & (MAX_CHUNK_ROWS - 1);
-            Vector[] keys = chunk.keys();
-            if (ordering.compare(keys, row, holder.keys(), heldRow, 0, keyCount) == 0) {
+            if (ordering.compare(chunk.keys(), row, holder.keys(), heldRow, 0, keyCount) == 0) {
                 losers++;
-                if (ordering.compare(keys, row, holder.keys(), heldRow, keyCount, keys.length) >= 0) {
+                if (!beats(chunk, row, holder, heldRow)) {
                     chunk.lost()[row] = true;
                     return;
                 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
+import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Deferred;
 import reckon.columns.Hashes;
@@ -32,6 +33,24 @@ public final class Dedup implements BlockingOperator {
     private static final int BYTES_PER_ROW = Integer.BYTES + Repeats.BYTES_PER_ROW + 2 * Long.BYTES;
 
     private record Chunk(Batch rows, int[] hashes) {}
+
+    /** @param lost for each of the rows that have, or seem to have, a rival */
+    private record Judged(Batch rows, int[] contested, boolean[] lost) {
+        Batch winners() {
+            int[] positions = new int[rows.rows()];
+            int count = 0;
+            int row = 0;
+            for (int i = 0; i <= contested.length; i++) {
+                if (i == contested.length || lost[i]) {
+                    for (int end = i == contested.length ? positions.length : contested[i]; row < end; row++) {
+                        positions[count++] = row;
+                    }
+                    row++;
+                }
+            }
+            return Deferred.select(rows, positions, count);
+        }
+    }
 
     private final Rel.Dedup rel;
     private final Canonical keys;
@@ -70,6 +89,12 @@ public final class Dedup implements BlockingOperator {
     }
 
     private void hold(Batch batch) {
+        for (int from = 0; from < batch.rows(); from += BestRows.MAX_CHUNK_ROWS) {
+            holdChunk(Batches.slice(batch, from, Math.min(BestRows.MAX_CHUNK_ROWS, batch.rows() - from)));
+        }
+    }
+
+    private void holdChunk(Batch batch) {
         long[] full = Hashes.ofRows(keys.of(batch));
         int[] hashes = new int[full.length];
         for (int row = 0; row < full.length; row++) {
@@ -84,7 +109,7 @@ public final class Dedup implements BlockingOperator {
         nextLookBytes = 4 * heldBytes;
         Repeats repeats = new Repeats(Lists.map(chunks, Chunk::hashes));
         int[] last = chunks.getLast().hashes();
-        if (repeats.split(last, new int[last.length], new int[last.length]) > MOST_REPEATED * last.length) {
+        if (repeats.among(last).length > MOST_REPEATED * last.length) {
             BestRows all = new BestRows(rel);
             for (Queue<Chunk> left = takeChunks(); !left.isEmpty(); ) {
                 all.add(left.remove().rows());
@@ -113,32 +138,17 @@ public final class Dedup implements BlockingOperator {
         }
         Queue<Chunk> left = takeChunks();
         Repeats repeats = new Repeats(left.stream().map(Chunk::hashes).toList());
-        BestRows contested = new BestRows(rel);
-        return new BatchStream() {
-            private @Nullable BatchStream winners;
-
-            @Override
-            public @Nullable Batch next() {
-                while (!left.isEmpty()) {
-                    Batch alone = separate(left.remove(), repeats, contested);
-                    if (alone.rows() > 0) {
-                        return alone;
-                    }
-                }
-                winners = winners == null ? contested.finish() : winners;
-                return winners.next();
-            }
-        };
-    }
-
-    /** Returns the rows that have no rival. */
-    private static Batch separate(Chunk chunk, Repeats repeats, BestRows contested) {
-        int rows = chunk.rows().rows();
-        int[] repeated = new int[rows];
-        int[] single = new int[rows];
-        int count = repeats.split(chunk.hashes(), repeated, single);
-        contested.add(Deferred.select(chunk.rows(), repeated, count));
-        return Deferred.select(chunk.rows(), single, rows - count);
+        BestRows rivals = new BestRows(rel);
+        Queue<Judged> judged = new ArrayDeque<>();
+        while (!left.isEmpty()) {
+            Chunk chunk = left.remove();
+            int[] contested = repeats.among(chunk.hashes());
+            boolean[] lost = contested.length == 0
+                    ? new boolean[0]
+                    : rivals.absorb(Deferred.select(chunk.rows(), contested, contested.length));
+            judged.add(new Judged(chunk.rows(), contested, lost));
+        }
+        return Batches.coalesce(() -> judged.isEmpty() ? null : judged.remove().winners(), MIN_CHUNK_ROWS / 2);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package reckon.operators;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import reckon.columns.Batch;
 import reckon.columns.Batches;
@@ -8,15 +9,19 @@ import reckon.columns.Canonical;
 import reckon.columns.Values;
 import reckon.columns.Vector;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.SortKey;
+import reckon.plan.Type;
 
 /**
  * An order of rows. After its own columns come the raw bits of those in which equal values can differ, so that arrival
  * never decides between 0.0 and -0.0.
  */
 final class Ordering {
-    private final Canonical canonical;
-    private final int[] rawPositions;
+    /** Of the order's own columns. */
+    private final List<Type> types;
+
+    private final int[] positions;
     private final boolean[] descending;
     private final boolean[] nullsFirst;
 
@@ -25,8 +30,8 @@ final class Ordering {
         List<Column> raw = columns.stream()
                 .filter(column -> column.type().hidesDifferences())
                 .toList();
-        canonical = new Canonical(columns, layout);
-        rawPositions = Batches.positions(raw, layout);
+        types = Lists.map(columns, Column::type);
+        positions = Batches.positions(Lists.join(columns, raw), layout);
         descending = new boolean[order.size() + raw.size()];
         nullsFirst = new boolean[descending.length];
         for (int i = 0; i < order.size(); i++) {
@@ -50,8 +55,18 @@ final class Ordering {
 
     /** What the other methods compare: one vector for each column of the order. */
     Vector[] keysOf(Batch batch) {
-        List<Vector> raw = Batches.pick(batch, rawPositions).vectors();
-        return Batches.extend(canonical.of(batch), raw).vectors().toArray(Vector[]::new);
+        Vector[] keys = new Vector[size()];
+        Arrays.setAll(keys, column -> keyOf(batch, column));
+        return keys;
+    }
+
+    Vector keyOf(Batch batch, int column) {
+        Vector vector = batch.vector(positions[column]);
+        return column < types.size() ? Canonical.of(types.get(column), vector, batch.rows()) : vector;
+    }
+
+    int size() {
+        return positions.length;
     }
 
     boolean isDescending(int column) {

@@ -67,16 +67,16 @@ final class Repeats {
         return count;
     }
 
-    /** Writes the positions of the hashes that may repeat and of the others, and returns the count of the first. */
-    int split(int[] hashes, int[] repeated, int[] single) {
-        int singles = 0;
+    /** The positions of the hashes that may repeat. */
+    int[] among(int[] hashes) {
+        int[] repeated = new int[hashes.length];
+        int count = 0;
         for (int row = 0; row < hashes.length; row++) {
-            long unseen = bitsOf(hashes[row]) & ~words[placeOf(hashes[row], words)];
-            single[singles] = row;
-            repeated[row - singles] = row;
-            singles += (int) ((unseen | -unseen) >>> 63);
+            if ((bitsOf(hashes[row]) & ~words[placeOf(hashes[row], words)]) == 0) {
+                repeated[count++] = row;
+            }
         }
-        return hashes.length - singles;
+        return Arrays.copyOf(repeated, count);
     }
 
     private static int partOf(int hash, int partBits) {

@@ -1,6 +1,7 @@
 package reckon.task;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
@@ -20,6 +21,34 @@ import reckon.plan.Type;
  */
 record Filters(List<RowFilter> compiled, List<Expr> rest) {
     private static final Column PASSES = new Column(Integer.MAX_VALUE, "passes", Type.BOOLEAN);
+
+    /** None can raise, so the one that has dropped the most may go first. */
+    private static final class Test {
+        private final RowFilter filter;
+        private final int[] columns;
+        private long tested;
+        private long passed;
+
+        Test(RowFilter filter, int[] columns) {
+            this.filter = filter;
+            this.columns = columns;
+        }
+
+        Batch columnsOf(Batch batch) {
+            return Batches.pick(batch, columns);
+        }
+
+        int select(Batch own, int[] selected) {
+            int count = filter.select(own, selected);
+            tested += own.rows();
+            passed += count;
+            return count;
+        }
+
+        double passingShare() {
+            return (passed + 1.0) / (tested + 1.0);
+        }
+    }
 
     static Filters of(Expr predicate) {
         List<RowFilter> compiled = new ArrayList<>();
@@ -65,23 +94,23 @@ record Filters(List<RowFilter> compiled, List<Expr> rest) {
             return Streams.pick(input, layout, wanted);
         }
         int[] kept = Batches.positions(wanted, layout);
-        List<int[]> tested = filters.stream()
-                .map(filter -> Batches.positions(filter.columns(), layout))
-                .toList();
+        List<Test> tests = new ArrayList<>();
+        filters.forEach(filter -> tests.add(new Test(filter, Batches.positions(filter.columns(), layout))));
         return Streams.map(input, batch -> {
             int[] rows = new int[batch.rows()];
-            int count = filters.getFirst().select(Batches.pick(batch, tested.getFirst()), rows);
-            for (int i = 1; i < filters.size() && count > 0; i++) {
-                count = narrow(filters.get(i), Deferred.select(Batches.pick(batch, tested.get(i)), rows, count), rows);
+            int count = tests.getFirst().select(tests.getFirst().columnsOf(batch), rows);
+            for (int i = 1; i < tests.size() && count > 0; i++) {
+                count = narrow(tests.get(i), batch, rows, count);
             }
+            tests.sort(Comparator.comparingDouble(Test::passingShare));
             return Deferred.select(Batches.pick(batch, kept), rows, count);
         });
     }
 
     /** @param rows where each of the candidates stands in the whole batch; only those that pass are left */
-    private static int narrow(RowFilter filter, Batch candidates, int[] rows) {
-        int[] passing = new int[candidates.rows()];
-        int count = filter.select(candidates, passing);
+    private static int narrow(Test test, Batch batch, int[] rows, int candidates) {
+        int[] passing = new int[candidates];
+        int count = test.select(Deferred.select(test.columnsOf(batch), rows, candidates), passing);
         for (int i = 0; i < count; i++) {
             rows[i] = rows[passing[i]];
         }
