@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,12 +45,13 @@ final class IdleWarmUp {
     private static final List<Step> TRIALS = List.of(Step.trial(SnappyTrial::run), Step.trial(ByteMasks.TRIAL::run));
 
     /** A smaller worker scans too little to repay them. */
-    private static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;
+    static final long LEAST_HEAP_FOR_TRIALS = 1L << 30;
 
     private static final double QUIET_LOAD = 0.5;
     /** A cluster that was started for one run has its tasks by then. */
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(5);
 
+    private static final Duration LONGEST_START = Duration.ofSeconds(10);
     private static final Duration LOOK = Duration.ofMillis(200);
     private static final Duration TRIAL = Duration.ofMillis(5);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
@@ -74,6 +76,7 @@ final class IdleWarmUp {
     }
 
     private final AtomicLong workBegun = new AtomicLong();
+    private final CompletableFuture<Boolean> started = new CompletableFuture<>();
     private final BooleanSupplier quiet;
     private final Duration firstPause;
     private volatile boolean closed;
@@ -141,6 +144,12 @@ final class IdleWarmUp {
         }
     }
 
+    /** Waits for the steps that are taken at once, but not for long. Returns whether they are over. */
+    boolean awaitStart() {
+        return started.completeOnTimeout(false, LONGEST_START.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
     void onWork() {
         workBegun.incrementAndGet();
     }
@@ -155,13 +164,12 @@ final class IdleWarmUp {
         long startNanos = System.nanoTime();
         Deque<Step> left = new ArrayDeque<>(steps);
         BooleanSupplier hasWorked = () -> workBegun.get() != 0;
-        for (int i = 0;
-                i < atOnce
-                        && !hasWorked.getAsBoolean()
-                        && left.getFirst().action().test(hasWorked);
-                i++) {
-            left.removeFirst();
+        for (Step step : steps.subList(0, atOnce)) {
+            if (!hasWorked.getAsBoolean() && step.action().test(hasWorked)) {
+                left.remove(step);
+            }
         }
+        started.complete(true);
         long settled = -1;
         while (!left.isEmpty() && !closed) {
             long begun = workBegun.get();

@@ -14,6 +14,7 @@ import reckon.plan.TaskPorts;
 import reckon.protocol.Work;
 import reckon.task.Computed;
 import reckon.task.Kernel;
+import reckon.task.MemorySplit;
 
 /** Executes tasks in the kernel, which it warms up in the background until the first one arrives. */
 final class KernelRunner implements TaskRunner {
@@ -28,6 +29,14 @@ final class KernelRunner implements TaskRunner {
         this.roots = roots;
         this.kernel = kernel;
         this.warmUp = IdleWarmUp.start(kernel, played, traffic);
+    }
+
+    /** A large worker joins only after the first seconds of its warm-up, which would take the cores from a run. */
+    KernelRunner started(MemorySplit memory) {
+        if (memory.heapBytes() >= IdleWarmUp.LEAST_HEAP_FOR_TRIALS) {
+            var _ = warmUp.awaitStart();
+        }
+        return this;
     }
 
     @Override

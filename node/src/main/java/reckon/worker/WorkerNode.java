@@ -57,10 +57,11 @@ public final class WorkerNode implements AutoCloseable {
                 new Messaging(credentials, otherFamilies, handler),
                 memoryOf(settings).keptBlockBytes(),
                 folder -> new KernelRunner(
-                        new Kernel(folder, settings.slots(), memoryOf(settings)),
-                        new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
-                        stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
-                        settings.inputRoots()));
+                                new Kernel(folder, settings.slots(), memoryOf(settings)),
+                                new PlayedRuns(folder.resolve("played"), memoryOf(settings)),
+                                stopped -> TrafficWarmUp.round(credentials.identity(Role.WORKER), stopped),
+                                settings.inputRoots())
+                        .started(memoryOf(settings)));
     }
 
     WorkerNode(Settings settings, Messaging messaging, long keptBlockBytes, Function<Path, TaskRunner> runners)

@@ -40,6 +40,15 @@ class IdleWarmUpTest {
     }
 
     @Test
+    void theStartIsOverBeforeTheStepsThatWaitForALull() {
+        var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
+        warmUp.run(
+                List.of(Step.round(_ -> done.add("first")), Step.round(_ -> done.add("over: " + warmUp.awaitStart()))),
+                1);
+        assertThat(done).containsExactly("first", "over: true");
+    }
+
+    @Test
     void noStepStartsAfterTheStop() {
         var warmUp = new IdleWarmUp(() -> true, Duration.ZERO);
         warmUp.run(
