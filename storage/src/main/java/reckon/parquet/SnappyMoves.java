@@ -100,7 +100,7 @@ final class SnappyMoves {
     }
 
     /**
-     * Each byte is taken for a tag and points at the next, while places beyond the vector point at themselves. Looking
+     * Each byte is taken for a tag and points at the next, or at itself if that lies beyond the vector. Looking
      * that table up in itself doubles its steps, and the nth tag is reached by the steps that make up n.
      */
     private void find(byte[] input, int start, int length) {
@@ -109,8 +109,7 @@ final class SnappyMoves {
         short[] places = this.places;
         ByteVector lane = ByteVector.zero(BYTES).addIndex(1);
         ByteVector following = lane.add((byte) 1);
-        ByteVector beyond = lane.add((byte) LANES);
-        ByteVector byteOfOffset = lane.and((byte) 1).add((byte) 1);
+        VectorMask<Byte> highByte = lane.and((byte) 1).eq((byte) 1);
         VectorMask<Byte> one = lane.and((byte) 2).eq((byte) 2);
         VectorMask<Byte> two = lane.and((byte) 4).eq((byte) 4);
         VectorMask<Byte> four = lane.and((byte) 8).eq((byte) 8);
@@ -120,30 +119,34 @@ final class SnappyMoves {
         int found = 0;
         for (int base = 0; base < length; base += LANES) {
             ByteVector bytes = ByteVector.fromArray(BYTES, input, start + base);
-            ByteVector after = ByteVector.fromArray(BYTES, input, start + base + LANES);
             ByteVector kind = bytes.and((byte) 3);
             ByteVector size =
                     bytes.reinterpretAsInts().lanewise(LSHR, 2).and(0x3f3f3f3f).reinterpretAsBytes();
-            ByteVector steps = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
+            ByteVector next = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
+            ByteVector steps = lane.blend(next, next.lt((byte) LANES));
             ByteVector at = entry.blend(entry.selectFrom(steps), one);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), two);
-            steps = steps.selectFrom(steps, beyond);
-            at = at.blend(at.selectFrom(steps, beyond), four);
-            steps = steps.selectFrom(steps, beyond);
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), two);
+            steps = steps.selectFrom(steps);
+            at = at.blend(at.selectFrom(steps), four);
+            steps = steps.selectFrom(steps);
             if (TAGS > 8) {
-                at = at.blend(at.selectFrom(steps, beyond), eight);
-                steps = steps.selectFrom(steps, beyond);
+                at = at.blend(at.selectFrom(steps), eight);
+                steps = steps.selectFrom(steps);
             }
             if (TAGS > 16) {
-                at = at.blend(at.selectFrom(steps, beyond), sixteen);
-                steps = steps.selectFrom(steps, beyond);
+                at = at.blend(at.selectFrom(steps), sixteen);
+                steps = steps.selectFrom(steps);
             }
-            entry = entry.selectFrom(steps).and((byte) (LANES - 1));
+            ByteVector last = entry.selectFrom(steps);
+            entry = last.selectFrom(next).and((byte) (LANES - 1));
             at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
-            at.add(byteOfOffset).selectFrom(bytes, after).reinterpretAsShorts().intoArray(offsets, found);
+            at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 1))
+                    .blend(at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 2)), highByte)
+                    .reinterpretAsShorts()
+                    .intoArray(offsets, found);
             at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
-            found += at.lt((byte) LANES).trueCount() >> 1;
+            found += (at.lt(last).trueCount() >> 1) + 1;
         }
         count = found;
         // What follows the last tag is planned too, as harmless literals.
