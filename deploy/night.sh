@@ -15,6 +15,8 @@ Steps:
   init                  prepares a new ledger; once, before the first start
   start                 starts those of this host's nodes that are down
   ready                 makes the bucket and waits for all workers (one host is enough)
+  upload                puts this host's share of the night into the store; after ready
+  bare-reads            times ranged reads of that share with curl, to compare the scan with
   drop-caches           empties the page cache; needs root
   run KEY [OPTION...]   settles the night and prints its figures (on one host only)
   report KEY            prints a run's figures again
@@ -30,7 +32,8 @@ Settings, the same on every host:
   NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)
   NIGHT_EVENTS          60 million for each worker host
   NIGHT_SEED            of the night's rows (1)
-  NIGHT_COPIES          of each input file (3)
+  NIGHT_COPIES          of each input file (3, or 1 with NIGHT_FROM_STORE)
+  NIGHT_FROM_STORE      if set, runs read the uploaded night, not the workers' disks
   NIGHT_WORKERS         processes on each worker host (1)
   NIGHT_SLOTS           of each worker (1)
   NIGHT_MEMORY          of each worker (3g)
@@ -67,6 +70,7 @@ is() { with_role "$1" | grep -Fx "$host" >/dev/null; }
 events=${NIGHT_EVENTS:-$((60000000 * ${#workers[@]}))}
 share=$(with_role worker | awk -v host="$host" '$1 == host { place = NR - 1 } END { print place "/" NR }')
 warehouse=s3://$bucket/${NIGHT_WAREHOUSE:-warehouse}
+stored_input=$bucket/input/$events-$seed
 audit=$bucket/audit/$events-$seed${NIGHT_HARD:+-hard}
 cluster=$(joined "${coordinators[@]/%/:$api_port}")
 members=$(for name in "${coordinators[@]}"; do echo "$name=$name:$api_port"; done | paste -sd,)
@@ -92,7 +96,9 @@ launch() {
 }
 
 generate() {
-  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-3}"
+  local copies=3
+  [[ ${NIGHT_FROM_STORE:-} ]] && copies=1
+  "$reckon" generate "$input" --events "$events" --seed "$seed" --share "$share" --copies "${NIGHT_COPIES:-$copies}"
   sync
 }
 
@@ -125,17 +131,17 @@ start_store() {
 }
 
 start() {
-  local number
+  local number roots=(--input-root "$input" --input-root "s3://$stored_input")
   if is store; then start_store store "$store_port" "${gateways[@]}"; fi
   if is audit; then start_store audit-store "$audit_port" "${audit_gateways[@]}"; fi
   if is coordinator; then
     launch coordinator "$reckon" coordinator --id "$host" --members "$members" --dir "$state/ledger" \
-      --warehouse "$warehouse" --input-root "$input"
+      --warehouse "$warehouse" "${roots[@]}"
   fi
   if is worker; then
     for ((number = 0; number < ${NIGHT_WORKERS:-1}; number++)); do
       launch "worker-$number" "$reckon" worker --coordinators "$cluster" --listen "$host:$((worker_port + number))" \
-        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}" --input-root "$input"
+        --dir "$dir/worker-$number" --slots "${NIGHT_SLOTS:-1}" --memory "${NIGHT_MEMORY:-3g}" "${roots[@]}"
     done
   fi
 }
@@ -169,6 +175,31 @@ ask_leader() {
 
 s3() {
   curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$token"
+}
+
+# Takes lines of a path in the stored night, a tab and an option, and spreads them over the gateways, so many at once.
+transfer() {
+  local path option turn=$index
+  while IFS=$'\t' read -r path option; do
+    ((turn == index)) || echo next
+    printf '%s\n' "url = ${gateways[turn++ % ${#gateways[@]}]}/$stored_input/$path" "$option" "output = /dev/null" \
+      "user = $AWS_ACCESS_KEY_ID:$token" "aws-sigv4 = aws:amz:us-east-1:s3" fail "retry = 5" "max-time = 600" \
+      'header = "x-amz-content-sha256: UNSIGNED-PAYLOAD"' 'write-out = "%{size_download}\n"'
+  done | curl --no-progress-meter --fail-early --parallel --parallel-immediate --parallel-max "$1" -K -
+}
+
+upload() {
+  find "$input" -type f -printf '%P\tupload-file = "%p"\n' | transfer 2 >/dev/null
+}
+
+# As a scan does: 24 requests of 4 MiB at once.
+bare_reads() {
+  local began=$EPOCHREALTIME
+  find "$input" -type f -printf '%P %s\n' |
+    awk -v block=$((4 << 20)) '{ for (at = 0; at < $2; at += block) printf "%s\trange = %.0f-%.0f\n", $1, at, at + block - 1 }' |
+    transfer 24 | awk '{ bytes += $1 } END { printf "%.0f\n", bytes }' >"$dir/bare-bytes"
+  awk -v began="$began" -v ended="$EPOCHREALTIME" \
+    '{ printf "%.0f MB in %.2f s: %.0f MB/s\n", $1 / 1e6, ended - began, $1 / 1e6 / (ended - began) }' "$dir/bare-bytes"
 }
 
 make_bucket() {
@@ -209,7 +240,9 @@ count_files() {
 
 run() {
   local key=${1:?name a key} pipeline=$deploy/../examples/settlement/settlement.sql files status=0
+  local source=(--input "$input" --input-on-workers)
   shift
+  [[ ${NIGHT_FROM_STORE:-} ]] && source=(--input "s3://$stored_input")
   if [[ ${NIGHT_HARD:-} ]]; then
     sed 's/PARTITION BY shipment_id, event_type, leg/PARTITION BY shipment_id, leg/' "$pipeline" >"$dir/hard.sql"
     pipeline=$dir/hard.sql
@@ -217,7 +250,7 @@ run() {
   files=$(count_files)
   coordinators_now >"$dir/runs/$key.before"
   "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --again --set day=2027-01-04 --json \
-    --input "$input" --input-on-workers --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
+    "${source[@]}" --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
   ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"
   [[ -s $dir/runs/$key.json ]] && jq -e .seconds "$dir/runs/$key.json" >/dev/null && report "$key"
@@ -231,7 +264,7 @@ report() {
 }
 
 case $step in
-  generate | expect | check) if is worker; then "$step" "$@"; fi ;;
+  generate | upload | bare-reads | expect | check) if is worker; then "${step/-/_}" "$@"; fi ;;
   start | stop | ready | run | report) "$step" "$@" ;;
   init) if is coordinator; then "$reckon" coordinator init --id "$host" --members "$members" --dir "$state/ledger"; fi ;;
   drop-caches) sync && echo 3 >/proc/sys/vm/drop_caches ;;

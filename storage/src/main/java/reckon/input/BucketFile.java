@@ -7,67 +7,44 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import reckon.input.fetch.Prefetch;
+import reckon.input.fetch.Window;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
+import reckon.s3.Download;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
-/** One version of an object. Expected ranges are fetched in blocks, side by side; any other read is one request. */
+/** One version of an object. What is foreseen is fetched ahead; any other read is a request of its own. */
 final class BucketFile implements OpenFile {
-    private static final int BLOCK_BYTES = 2 << 20;
-    private static final int MAX_BYTES_AHEAD = 12 << 20;
-    /** Columns are read side by side, each in a block of its own. */
-    private static final int MAX_BLOCKS_ON_DEMAND = 24;
+    /** A shorter read brings its surroundings, so that a footer and its length, or a head and its mark, take one request. */
+    private static final int NEAR_BYTES = 64 << 10;
+
+    private static final int MAX_REQUEST_BYTES = 4 << 20;
 
     private final S3Store s3;
     private final S3Address address;
     private final String version;
     private final long size;
-    private final Deque<Block> onDemand = new ArrayDeque<>();
+    private final Window window;
     private final List<Path> copies = new ArrayList<>();
-    private List<Block> earlier = List.of();
-    private List<Block> latest = List.of();
+    private @Nullable Prefetch foreseen;
+    private long nearStart;
+    private byte[] near = {};
 
-    BucketFile(S3Store s3, S3Address address, String version, long size) {
+    BucketFile(S3Store s3, S3Address address, String version, long size, Window window) {
         this.s3 = s3;
         this.address = address;
         this.version = version;
         this.size = size;
+        this.window = window;
     }
 
-    private final class Block {
-        final ByteRange range;
-
-        @Nullable
-        FutureTask<byte[]> bytes;
-
-        Block(ByteRange range) {
-            this.range = range;
-        }
-
-        FutureTask<byte[]> start() {
-            FutureTask<byte[]> fetch = new FutureTask<>(() -> fetch(range.start(), (int) range.length()));
-            Thread.startVirtualThread(fetch);
-            bytes = fetch;
-            return fetch;
-        }
-
-        /** A request that is under way ends by itself, within the client's time-outs. */
-        void drop() {
-            bytes = null;
-        }
-    }
-
-    private byte[] fetch(long offset, int length) {
-        byte[] bytes = new byte[length];
-        s3.read(address, version, offset, bytes, 0, length);
-        return bytes;
+    private Download fetch(ByteRange range) {
+        return s3.read(address, version, range.start(), (int) range.length());
     }
 
     @Override
@@ -76,65 +53,47 @@ final class BucketFile implements OpenFile {
     }
 
     @Override
-    public void expect(List<ByteRange> ranges) {
-        earlier.forEach(Block::drop);
-        earlier = latest;
-        latest = blocksOf(ranges).stream().map(Block::new).toList();
-        long ahead = 0;
-        for (Block block : latest) {
-            ahead += block.range.length();
-            if (ahead <= MAX_BYTES_AHEAD) {
-                var _ = block.start();
-            }
+    public void foresee(List<List<ByteRange>> steps) {
+        forget();
+        if (near.length < size) {
+            foreseen = new Prefetch(steps, size, window, this::fetch);
         }
     }
 
-    private List<ByteRange> blocksOf(List<ByteRange> ranges) {
-        List<ByteRange> blocks = new ArrayList<>();
-        for (ByteRange range : ByteRange.merged(ranges, size)) {
-            long count = Math.max(1, range.length() / BLOCK_BYTES);
-            for (long i = 0; i < count && range.length() > 0; i++) {
-                blocks.add(new ByteRange(
-                        range.start() + range.length() * i / count, range.start() + range.length() * (i + 1) / count));
-            }
+    private void forget() {
+        if (foreseen != null) {
+            foreseen.close();
+            foreseen = null;
         }
-        return blocks;
     }
 
     @Override
     public void read(long offset, ByteBuffer target) {
+        if (offset >= nearStart && offset + target.remaining() <= nearStart + near.length) {
+            target.put(near, (int) (offset - nearStart), target.remaining());
+            return;
+        }
+        long at = foreseen == null ? offset : foreseen.read(offset, target);
+        if (target.hasRemaining() && target.remaining() < NEAR_BYTES && at + target.remaining() <= size) {
+            long start = Math.min(at, Math.max(0, size - NEAR_BYTES));
+            ByteBuffer around = ByteBuffer.allocate((int) Math.min(size, NEAR_BYTES));
+            request(start, around);
+            nearStart = start;
+            near = around.array();
+            read(at, target);
+        } else {
+            request(at, target);
+        }
+    }
+
+    private void request(long offset, ByteBuffer target) {
         for (long at = offset; target.hasRemaining(); ) {
-            Block block = blockAt(at);
-            if (block == null) {
-                target.put(fetch(at, target.remaining()));
-            } else {
-                int length = (int) Math.min(target.remaining(), block.range.end() - at);
-                target.put(bytesOf(block), (int) (at - block.range.start()), length);
-                at += length;
+            int length = Math.min(target.remaining(), MAX_REQUEST_BYTES);
+            try (Download bytes = fetch(new ByteRange(at, at + length))) {
+                bytes.copy(0, length, target);
             }
+            at += length;
         }
-    }
-
-    private @Nullable Block blockAt(long offset) {
-        for (List<Block> blocks : List.of(earlier, latest)) {
-            for (Block block : blocks) {
-                if (block.range.start() <= offset && offset < block.range.end()) {
-                    return block;
-                }
-            }
-        }
-        return null;
-    }
-
-    private byte[] bytesOf(Block block) {
-        if (block.bytes != null) {
-            return Parallel.await(block.bytes);
-        }
-        if (onDemand.size() == MAX_BLOCKS_ON_DEMAND) {
-            onDemand.removeFirst().drop();
-        }
-        onDemand.addLast(block);
-        return Parallel.await(block.start());
     }
 
     @Override
@@ -147,11 +106,18 @@ final class BucketFile implements OpenFile {
     public Path localPath(List<ByteRange> ranges) {
         Path copy = Scratch.newPath(".object");
         copies.add(copy);
-        try (FileChannel channel = FileChannel.open(copy, CREATE_NEW, WRITE)) {
-            for (ByteRange block : blocksOf(ranges)) {
-                ByteBuffer bytes = ByteBuffer.wrap(fetch(block.start(), (int) block.length()));
-                while (bytes.hasRemaining()) {
-                    channel.write(bytes, block.start() + bytes.position());
+        List<ByteRange> merged = ByteRange.merged(ranges, size);
+        ByteBuffer buffer = ByteBuffer.allocate(Download.SEGMENT_BYTES);
+        // The scan's own window may be full of later files.
+        try (FileChannel channel = FileChannel.open(copy, CREATE_NEW, WRITE);
+                OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
+            source.foresee(merged.stream().map(List::of).toList());
+            for (ByteRange range : merged) {
+                for (long at = range.start(); at < range.end(); at += buffer.limit()) {
+                    source.read(at, buffer.clear().limit((int) Math.min(buffer.capacity(), range.end() - at)));
+                    for (buffer.flip(); buffer.hasRemaining(); ) {
+                        channel.write(buffer, at + buffer.position());
+                    }
                 }
             }
             return copy;
@@ -165,6 +131,7 @@ final class BucketFile implements OpenFile {
 
     @Override
     public void close() {
+        forget();
         copies.forEach(Scratch::delete);
     }
 }

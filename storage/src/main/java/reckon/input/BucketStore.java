@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import reckon.input.fetch.Window;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -20,6 +21,7 @@ final class BucketStore implements Store {
     private final S3Store s3;
     private final S3Address root;
     private final boolean published;
+    private final Window window = new Window();
 
     /** @param published whether the root is a warehouse, whose files lie where their manifests say */
     BucketStore(S3Store s3, String root, boolean published) {
@@ -99,7 +101,12 @@ final class BucketStore implements Store {
     public OpenFile open(Entry entry) {
         String[] version = entry.version().split(AFTER_ADDRESS);
         S3Address address = published ? S3Address.parse(version[0]) : root.resolve(entry.path());
-        return new BucketFile(s3, address, version[version.length - 1], entry.bytes());
+        return new BucketFile(s3, address, version[version.length - 1], entry.bytes(), window);
+    }
+
+    @Override
+    public Optional<Window> window() {
+        return Optional.of(window);
     }
 
     @Override

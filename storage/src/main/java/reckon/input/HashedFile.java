@@ -63,6 +63,11 @@ final class HashedFile implements OpenFile {
     }
 
     @Override
+    public void foresee(List<List<ByteRange>> steps) {
+        file.foresee(steps);
+    }
+
+    @Override
     public void expect(List<ByteRange> ranges) {
         file.expect(ranges);
     }

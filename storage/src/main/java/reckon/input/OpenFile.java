@@ -10,8 +10,15 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 
-    /** Starts to fetch ranges that will be read soon. Of those of earlier calls, only the last call's still matter. */
-    void expect(List<ByteRange> ranges);
+    /**
+     * Says all that will be read from now on, for a store that must be asked far ahead.
+     *
+     * @param steps are read in this order, and the ranges of each side by side
+     */
+    default void foresee(List<List<ByteRange>> steps) {}
+
+    /** Has a disk fetch ranges that will be read next. Of those of earlier calls, only the last call's still matter. */
+    default void expect(List<ByteRange> ranges) {}
 
     /** Says that what is expected from now on will not be read again while the machine could cache it. */
     default void bypassCache() {}

@@ -29,20 +29,32 @@ final class OpenSplit implements FileRows {
     private final @Nullable String[] constantSql;
     private final @Nullable Vector[] constants;
 
-    OpenSplit(
-            Store store,
-            Pin pin,
-            Split split,
-            Selection selection,
-            Workspace workspace,
-            Queries queries,
-            boolean cached) {
+    /** Closes the file if it fails. */
+    OpenSplit(SplitQueue.Opened opened, Split split, Selection selection, Workspace workspace, Queries queries) {
         this.columns = selection.columns();
         this.queries = queries;
-        this.pin = pin;
+        pin = opened.pin();
+        file = opened.file();
         storedIndexes = new int[columns.size()];
         constantSql = new String[columns.size()];
         constants = new Vector[columns.size()];
+        try {
+            List<StoredColumn> wanted = findColumns();
+            PieceTest test = bounds -> pin.file().rows() == 0
+                    || selection.mayPass(column -> constantSql[column] == null
+                            ? bounds.apply(storedIndexes[column])
+                            : Optional.of(constant(column, 2)));
+            Pieces pieces = opened.pieces();
+            everyRow = all -> pieces.rows(split, all, _ -> true, workspace, queries);
+            stored = pieces.rows(split, wanted, test, workspace, queries);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Returns those that the file stores. */
+    private List<StoredColumn> findColumns() {
         List<StoredColumn> wanted = new ArrayList<>();
         // A file without rows adds nothing, whatever columns it has.
         for (int i = 0; i < columns.size() && pin.file().rows() > 0; i++) {
@@ -54,22 +66,7 @@ final class OpenSplit implements FileRows {
                         new StoredColumn(pin.positionOf(column.name(), column.type()), column.name(), column.type()));
             }
         }
-        file = new HashedFile(store, pin.entry());
-        try {
-            if (!cached) {
-                file.bypassCache();
-            }
-            PieceTest test = bounds -> pin.file().rows() == 0
-                    || selection.mayPass(column -> constantSql[column] == null
-                            ? bounds.apply(storedIndexes[column])
-                            : Optional.of(constant(column, 2)));
-            Pieces pieces = Pieces.of(pin, file);
-            everyRow = all -> pieces.rows(split, all, _ -> true, workspace, queries);
-            stored = pieces.rows(split, wanted, test, workspace, queries);
-        } catch (RuntimeException e) {
-            file.close();
-            throw e;
-        }
+        return wanted;
     }
 
     @Override

@@ -28,34 +28,28 @@ public final class Scanner implements BatchStream {
     /** Up to this size, a source's Parquet files are hashed whole, with the columns that nothing reads. */
     private static final long SMALL_SOURCE_BYTES = 256 << 20;
 
-    private final Store store;
     private final Source source;
-    private final Pins pins;
-    private final List<Split> splits;
+    private final SplitQueue splits;
     private final Selection selection;
-    private final Queries queries;
-    private final boolean cached;
     private final Workspace workspace = Workspace.acquire();
     private final Optional<RowSampler> sampler;
     private final List<FileRead> reads = new ArrayList<>();
     private boolean closed;
-    private int position;
     private @Nullable OpenSplit current;
-    /** Opened early, so that its first bytes are on their way while the current split is decoded. */
-    private @Nullable OpenSplit following;
 
     private long inputRows;
     private long passedRows;
     private long skippedRows;
 
     Scanner(Store store, Source source, List<Split> splits, Selection selection, Queries queries, boolean cached) {
-        this.store = store;
         this.source = source;
-        this.splits = splits;
+        this.splits = new SplitQueue(
+                store,
+                source,
+                splits,
+                cached,
+                (file, split) -> new OpenSplit(file, split, selection, workspace, queries));
         this.selection = selection;
-        this.queries = queries;
-        this.cached = cached;
-        pins = new Pins(source);
         sampler = RowSampler.ifAsked(source, splits, selection.outputs());
     }
 
@@ -107,19 +101,15 @@ public final class Scanner implements BatchStream {
 
     @Override
     public @Nullable Batch next() {
-        while (position < splits.size()) {
-            if (current == null) {
-                current = following == null ? openSplit(position) : following;
-                following = null;
-                following = position + 1 < splits.size() ? openSplit(position + 1) : null;
-            }
+        while (splits.hasMore()) {
+            current = splits.current();
             try {
                 Batch batch = nextOf(current);
                 if (batch != null) {
                     return batch;
                 }
             } catch (RuntimeException e) {
-                throw failure(position, e);
+                throw splits.failure(e);
             }
         }
         return null;
@@ -145,8 +135,7 @@ public final class Scanner implements BatchStream {
         if (rows == 0) {
             skippedRows += split.skippedRows();
             current = null;
-            split.close();
-            position++;
+            splits.moveOn();
         }
         return batch;
     }
@@ -154,7 +143,7 @@ public final class Scanner implements BatchStream {
     private void finish(OpenSplit split) {
         sampler.flatMap(RowSampler::whole).ifPresent(split::sampleWholeRows);
         reads.add(split.hashed(source.spec().format() == Format.PARQUET
-                && splits.get(position).firstPiece() == 0
+                && splits.split().firstPiece() == 0
                 && source.fields().stream().mapToLong(Source.Field::bytes).sum() <= SMALL_SOURCE_BYTES));
     }
 
@@ -162,30 +151,13 @@ public final class Scanner implements BatchStream {
         return Math.clamp(BATCH_ROWS * inputRows / (passedRows + 1), BATCH_ROWS, Selection.MAX_WINDOW_ROWS);
     }
 
-    private OpenSplit openSplit(int index) {
-        Split split = splits.get(index);
-        try {
-            return new OpenSplit(store, pins.get(split.file()), split, selection, workspace, queries, cached);
-        } catch (RuntimeException e) {
-            throw failure(index, e);
-        }
-    }
-
-    private RuntimeException failure(int index, RuntimeException cause) {
-        Source.PinnedFile file = source.files().get(splits.get(index).file());
-        return Failures.of(file.path(), file.holders().size(), cause);
-    }
-
     @Override
     public void close() {
-        try (OpenSplit _ = current;
-                OpenSplit _ = following) {
+        try (splits) {
             if (current != null) {
                 reads.add(current.hashed(false));
             }
             current = null;
-            following = null;
-            position = splits.size();
             if (!closed) {
                 closed = true;
                 workspace.release();

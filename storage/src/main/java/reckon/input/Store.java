@@ -3,6 +3,7 @@ package reckon.input;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import reckon.input.fetch.Window;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
@@ -34,6 +35,11 @@ interface Store {
 
     /** Throws {@link Failures.Changed}, here or at a read, if the file is no longer the entry's. */
     OpenFile open(Entry entry);
+
+    /** What the files that one scan opens have fetched ahead, if they are far away. */
+    default Optional<Window> window() {
+        return Optional.empty();
+    }
 
     /** The folders that DuckDB must be allowed to read for {@link OpenFile#localPath}. */
     List<Path> folders();

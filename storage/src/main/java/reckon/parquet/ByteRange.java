@@ -13,11 +13,15 @@ public record ByteRange(long start, long end) {
 
     /** What to fetch for a reader of these ranges, in the order of the file. */
     public static List<ByteRange> merged(List<ByteRange> ranges, long fileBytes) {
+        return merged(ranges, fileBytes, MAX_GAP_BYTES);
+    }
+
+    public static List<ByteRange> merged(List<ByteRange> ranges, long fileBytes, int maxGapBytes) {
         List<ByteRange> merged = new ArrayList<>();
         for (ByteRange range : ranges.stream()
                 .sorted(Comparator.comparingLong(ByteRange::start))
                 .toList()) {
-            boolean adjoins = !merged.isEmpty() && range.start - merged.getLast().end <= MAX_GAP_BYTES;
+            boolean adjoins = !merged.isEmpty() && range.start - merged.getLast().end <= maxGapBytes;
             ByteRange before = adjoins ? merged.removeLast() : range;
             merged.add(
                     new ByteRange(before.start, Math.min(fileBytes, Math.max(before.end, range.end + OVERRUN_BYTES))));

@@ -47,17 +47,23 @@ final class Gateways {
     /** How long a request may make no headway before it is late. */
     static final Duration PATIENCE = Duration.ofMillis(500);
 
-    /** In a store that is slow for all, a small request is late only at so many times the usual. */
+    /** In a store that is slow for all, a request is late only at so many times the usual. */
     private static final int USUAL_TIMES = 3;
 
-    /** The usual time follows about so many of the last small requests. */
+    /** The usual time follows about so many of the last requests of a kind. */
     private static final int REMEMBERED = 8;
 
     /** Under way in the whole process. */
     private static final int MOST_REPEATS = 2;
 
+    static {
+        // The JDK keeps only five idle connections to a host, so a scan would keep making new ones.
+        System.getProperties().putIfAbsent("http.maxConnections", "128");
+    }
+
     private final Semaphore repeats = new Semaphore(MOST_REPEATS);
-    private final AtomicLong usualNanos = new AtomicLong();
+    private final AtomicLong usualSmallNanos = new AtomicLong();
+    private final AtomicLong usualReadNanos = new AtomicLong();
     private final S3Settings settings;
     private final S3Credentials credentials;
     private final SdkHttpClient http;
@@ -97,9 +103,15 @@ final class Gateways {
 
     /** For a small request that does no harm if it is carried out twice at once, or once more much later. */
     <T> T race(String what, S3Store.Request<T> request) {
-        if (all.size() == 1) {
-            return call(what, request);
-        }
+        return all.size() == 1 ? call(what, request) : race(what, usualSmallNanos, request);
+    }
+
+    /** For a read of a few megabytes. Behind one address, another connection may well reach another server. */
+    <T> T raceRead(String what, S3Store.Request<T> request) {
+        return race(what, usualReadNanos, request);
+    }
+
+    private <T> T race(String what, AtomicLong usualNanos, S3Store.Request<T> request) {
         long startNanos = System.nanoTime();
         long patienceNanos = Math.max(PATIENCE.toNanos(), USUAL_TIMES * usualNanos.get());
         T answer = race(what, anyTurn(), new Race(patienceNanos, () -> true), request);

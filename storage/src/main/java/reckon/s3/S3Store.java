@@ -171,23 +171,17 @@ public final class S3Store {
         return all;
     }
 
-    /** Fills part of an array from one version of an object, and fails if the object is no longer that version. */
-    public void read(S3Address object, String version, long position, byte[] into, int offset, int length) {
-        if (length == 0) {
-            return;
-        }
+    /** Some bytes of one version of an object. It fails if the object is no longer that version. */
+    public Download read(S3Address object, String version, long position, int length) {
         String range = "bytes=" + position + "-" + (position + length - 1);
-        call("read " + object, client -> {
+        return gateways.raceRead("read " + object, client -> {
             try (ResponseInputStream<GetObjectResponse> in = client.getObject(it ->
                     it.bucket(object.bucket()).key(object.key()).range(range).ifMatch(version))) {
                 if (!Long.valueOf(length).equals(in.response().contentLength())) {
                     in.abort();
                     throw new ReckonException(ReckonException.Kind.DATA, object + " does not have " + range);
                 }
-                if (in.readNBytes(into, offset, length) < length) {
-                    throw new EOFException("the answer broke off");
-                }
-                return length;
+                return new Download(in, length);
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND) {
                     throw new ReckonException(ReckonException.Kind.DATA, object + " was changed or deleted", e);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +54,8 @@ class S3StoreTest {
             assertThat(listed).extracting(S3Store.Listed::address).containsExactly(object);
 
             byte[] range = new byte[50_000];
-            store.read(object, listed.getFirst().version(), 1_000, range, 0, range.length);
+            store.read(object, listed.getFirst().version(), 1_000, range.length)
+                    .copy(0, range.length, ByteBuffer.wrap(range));
             assertThat(range).isEqualTo(Arrays.copyOfRange(bytes, 1_000, 51_000));
             assertThat(proxy.faults.get()).isGreaterThanOrEqualTo(2);
         }
@@ -125,8 +127,7 @@ class S3StoreTest {
         assertThat(store.create(object, randomBytes(11))).isFalse();
         store.upload(Files.write(folder.resolve("file"), randomBytes(12)), object);
 
-        assertThatThrownBy(() -> store.read(object, version, 0, new byte[4], 0, 4))
-                .hasMessage(object + " was changed or deleted");
+        assertThatThrownBy(() -> store.read(object, version, 0, 4)).hasMessage(object + " was changed or deleted");
     }
 
     @Test

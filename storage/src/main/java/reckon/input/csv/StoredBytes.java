@@ -20,6 +20,9 @@ final class StoredBytes extends InputStream {
         position = range.start();
         end = range.end();
         expected = readAhead ? position : end;
+        if (readAhead) {
+            file.foresee(List.of(List.of(range)));
+        }
         expectMore();
     }
 

@@ -46,6 +46,7 @@ public final class ParquetRows implements FileRows {
         }
         this.columns = columns;
         this.workspace = workspace;
+        file.foresee(this.groups.stream().map(group -> rangesOf(group, columns)).toList());
         expect(0);
     }
 
