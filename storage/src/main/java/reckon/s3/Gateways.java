@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
@@ -171,11 +172,26 @@ final class Gateways {
         }
     }
 
+    /** The turn of a gateway that has just been quick to answer. */
+    int quickestTurn(int turn) {
+        List<URI> sound = soundest(Set.of()).stream()
+                .flatMap(gateway -> Stream.ofNullable(gateway.endpoint))
+                .toList();
+        try {
+            return sound.size() > 1 ? new GatewayProbe(http).quickest(sound, turn) : turn;
+        } catch (InterruptedException e) {
+            throw interrupted("choose a gateway", e);
+        }
+    }
+
     private Gateway pick(int turn, Collection<Gateway> taken) {
-        long now = System.nanoTime();
-        List<Gateway> choice =
-                preferring(preferring(all, one -> !taken.contains(one)), one -> one.shunnedUntilNanos - now <= 0);
+        List<Gateway> choice = soundest(taken);
         return choice.get(Math.floorMod(turn, choice.size()));
+    }
+
+    private List<Gateway> soundest(Collection<Gateway> taken) {
+        long now = System.nanoTime();
+        return preferring(preferring(all, one -> !taken.contains(one)), one -> one.shunnedUntilNanos - now <= 0);
     }
 
     private static List<Gateway> preferring(List<Gateway> gateways, Predicate<Gateway> isBetter) {

@@ -34,7 +34,14 @@ final class UploadRehearsal {
 
     private static void uploadTo(URI server) {
         Gateways gateways = new Gateways(
-                new S3Settings(List.of(server), "nowhere", "made", "up", "", false, S3Settings.DEFAULT_TIMEOUT),
+                new S3Settings(
+                        List.of(server, server, server),
+                        "nowhere",
+                        "made",
+                        "up",
+                        "",
+                        false,
+                        S3Settings.DEFAULT_TIMEOUT),
                 UrlConnectionHttpClient.builder()
                         .proxyConfiguration(proxy ->
                                 proxy.useEnvironmentVariablesValues(false).useSystemPropertyValues(false))

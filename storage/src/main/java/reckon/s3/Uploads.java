@@ -36,6 +36,8 @@ final class Uploads {
     static final long PART_BYTES = 128L << 20;
     private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
     private static final int MAX_UPLOADS = 3;
+    /** A smaller file is not worth looking for a gateway that is not busy. */
+    private static final long LEAST_PROBED_BYTES = 1 << 20;
     /** An upload that sends less than this within the gateways' patience is late. */
     private static final long HEADWAY_BYTES = 4 << 20;
     /** Tells an upload's object from an older one under its key. */
@@ -75,12 +77,14 @@ final class Uploads {
         S3Address first = names.get();
         PutObjectRequest request = request(first, body(content, size)).build();
         AtomicBoolean isFirst = new AtomicBoolean(true);
-        return gateways.race("write " + first, turn, race, client -> {
-            S3Address object = isFirst.getAndSet(false) ? first : names.get();
-            client.putObject(
-                    request.toBuilder().key(object.key()).build(), body(() -> watched(content.get(), race), size));
-            return object;
-        });
+        return gateways.race(
+                "write " + first, size < LEAST_PROBED_BYTES ? turn : gateways.quickestTurn(turn), race, client -> {
+                    S3Address object = isFirst.getAndSet(false) ? first : names.get();
+                    client.putObject(
+                            request.toBuilder().key(object.key()).build(),
+                            body(() -> watched(content.get(), race), size));
+                    return object;
+                });
     }
 
     private static InputStream watched(InputStream body, Race race) {

@@ -18,7 +18,7 @@ import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A gateway on loopback that passes one request a connection to a real store, or spoils it. */
+/** A gateway on loopback that passes one request a connection to a real store, or spoils it. It answers probes itself. */
 public final class FaultyProxy implements AutoCloseable {
     public enum Fault {
         NONE,
@@ -72,6 +72,10 @@ public final class FaultyProxy implements AutoCloseable {
         try (client) {
             InputStream in = new BufferedInputStream(client.getInputStream());
             String head = readHead(in);
+            if (head.startsWith("OPTIONS")) {
+                client.getOutputStream().write(SLOW_DOWN.getBytes(ISO_8859_1));
+                return;
+            }
             requestLines.add(head.lines().findFirst().orElseThrow());
             Fault fault = faultOfRequest.apply(requests.getAndIncrement());
             faults.addAndGet(fault == Fault.NONE ? 0 : 1);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,16 +48,29 @@ class LateRequestsTest {
     @ParameterizedTest
     @EnumSource(names = {"SILENCE", "HOLD"})
     void lateUploadGoesThroughAnotherGatewayAndItsOwnIsAvoided(Fault fault) throws IOException {
-        try (FaultyProxy slow = proxy(_ -> fault);
-                FaultyProxy sound = proxy(_ -> Fault.NONE)) {
-            S3Store store = new S3Store(server.settings(NEVER, slow.endpoint(), sound.endpoint()));
+        AtomicInteger requests = new AtomicInteger();
+        IntFunction<Fault> spoilsFirst = _ -> requests.getAndIncrement() == 0 ? fault : Fault.NONE;
+        try (FaultyProxy one = proxy(spoilsFirst);
+                FaultyProxy other = proxy(spoilsFirst)) {
+            S3Store store = new S3Store(server.settings(NEVER, one.endpoint(), other.endpoint()));
             S3Address object = upload(store, () -> true);
             assertThat(object.key()).isNotEqualTo("try-0");
-            assertThat(store.parse(object, InputStream::readAllBytes)).contains(bytes);
+            assertThat(server.store().parse(object, InputStream::readAllBytes)).contains(bytes);
 
+            FaultyProxy slow = one.faults.get() == 1 ? one : other;
             int before = slow.requests.get();
             upload(store, () -> false);
             assertThat(slow.requests).hasValue(before);
+        }
+    }
+
+    @Test
+    void largeUploadTakesAGatewayThatAnswersItsProbe() throws IOException {
+        try (ServerSocket deaf = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+                FaultyProxy sound = proxy(_ -> Fault.NONE)) {
+            URI inTurn = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
+            S3Store store = new S3Store(server.settings(NEVER, inTurn, sound.endpoint()));
+            assertThat(upload(store, () -> false).key()).isEqualTo("try-0");
         }
     }
 
