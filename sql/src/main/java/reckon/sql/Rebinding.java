@@ -41,7 +41,8 @@ final class Rebinding {
             "max");
 
     /** The only window functions of which that is known. */
-    private static final Set<String> RANKINGS = Set.of("row_number", "rank", "dense_rank", "ntile");
+    private static final Set<String> RANKINGS =
+            Set.of("WINDOW_ROW_NUMBER", "WINDOW_RANK", "WINDOW_RANK_DENSE", "WINDOW_NTILE");
 
     /** Every window function has these fields. They are null unless its frame is a RANGE with offsets. */
     private static final List<String> RANGE_OFFSETS = List.of("sql_range_start_boundary", "sql_range_end_boundary");
@@ -51,7 +52,7 @@ final class Rebinding {
     static boolean isPlain(JsonNode plan) {
         return Nodes.all(plan).stream()
                 .allMatch(node -> RANGE_OFFSETS.stream().anyMatch(node::has)
-                        ? RANKINGS.contains(Nodes.function(node))
+                        ? RANKINGS.contains(Nodes.type(node))
                                 && RANGE_OFFSETS.stream().noneMatch(node::hasNonNull)
                         : PLAIN.contains(Nodes.function(node)));
     }
