@@ -17,6 +17,7 @@ import reckon.input.InputFiles;
 import reckon.input.InputRoots;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
+import reckon.input.SpreadSite;
 import reckon.plan.ReckonException;
 import reckon.planner.PlanOptions;
 import reckon.protocol.WorkerInfo;
@@ -82,7 +83,7 @@ final class ClusterPlanning {
                             shared,
                             request.input(),
                             warehouse)
-                    : Catalog.shared(shared, request.input(), warehouse);
+                    : Catalog.shared(new SpreadSite(shared, machines), request.input(), warehouse);
             catalog.keepTo(paths);
             return Planning.with(request, now, catalog, inputOf(request, scheduler), published, cluster, laps, work);
         } finally {

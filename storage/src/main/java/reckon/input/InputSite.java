@@ -1,6 +1,7 @@
 package reckon.input;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
@@ -17,12 +18,28 @@ public interface InputSite {
     /**
      * @param root a folder or an {@code s3://} address
      * @param published the files of a source that reads earlier runs, each once and sorted by path
+     * @param listed if the asker has made the listing, the objects of it to describe, sorted by path
      */
-    record SurveyRequest(String root, SourceSpec spec, List<PublishedFile> published) {
+    record SurveyRequest(
+            String root,
+            SourceSpec spec,
+            List<PublishedFile> published,
+            @Nullable List<ListedObject> listed) {
         public SurveyRequest(String root, SourceSpec spec) {
             this(root, spec, List.of());
         }
+
+        public SurveyRequest(String root, SourceSpec spec, List<PublishedFile> published) {
+            this(root, spec, published, null);
+        }
+
+        SurveyRequest of(List<ListedObject> objects) {
+            return new SurveyRequest(root, spec, published, objects);
+        }
     }
+
+    /** @param version its ETag */
+    record ListedObject(String path, long bytes, String version) {}
 
     /** @param files sorted by path */
     record Survey(List<SurveyedFile> files, List<Layout> layouts) {}

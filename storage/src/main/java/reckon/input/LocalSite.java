@@ -50,19 +50,37 @@ public final class LocalSite implements InputSite, AutoCloseable {
     public Survey survey(SurveyRequest request) {
         check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
-        List<Glob> globs = Glob.allOf(request.spec());
-        List<Store.Entry> entries;
-        try {
-            entries = request.spec().published() ? checks.entries(store, request.published()) : store.list(globs);
-        } catch (UncheckedIOException e) {
-            throw Failures.of(globs + " under " + request.root(), 1, e);
-        }
+        List<ListedObject> listed = request.listed();
+        List<Store.Entry> entries = listed == null
+                ? entriesOf(request, store)
+                : listed.stream()
+                        .map(object -> new Store.Entry(object.path(), object.bytes(), 0, object.version()))
+                        .toList();
         check(request.root(), request.spec().published(), entries);
         ReadOptions options = new ReadOptions(request.spec(), database);
         return switch (request.spec().format()) {
             case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
             case CSV -> new CsvSurvey(store, options).of(entries);
         };
+    }
+
+    /** The objects that a survey of input in a bucket would describe. */
+    List<ListedObject> list(SurveyRequest request) {
+        check(request.root(), false, List.of());
+        List<Store.Entry> entries = entriesOf(request, stores.apply(request.root(), false));
+        check(request.root(), false, entries);
+        return entries.stream()
+                .map(entry -> new ListedObject(entry.path(), entry.bytes(), entry.version()))
+                .toList();
+    }
+
+    private List<Store.Entry> entriesOf(SurveyRequest request, Store store) {
+        List<Glob> globs = Glob.allOf(request.spec());
+        try {
+            return request.spec().published() ? checks.entries(store, request.published()) : store.list(globs);
+        } catch (UncheckedIOException e) {
+            throw Failures.of(globs + " under " + request.root(), 1, e);
+        }
     }
 
     @Override

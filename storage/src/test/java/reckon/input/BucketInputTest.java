@@ -1,5 +1,7 @@
 package reckon.input;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
@@ -7,11 +9,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.input.InputSite.Survey;
+import reckon.input.InputSite.SurveyRequest;
+import reckon.plan.Json;
+import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
@@ -68,12 +80,74 @@ class BucketInputTest extends InputFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void workersShareTheSurveyAndTheSharesOfThoseThatFailAreNotLost(String format) throws Exception {
+        byte[] usual = Files.readAllBytes(input.copy("SELECT 1 AS id", "usual." + format));
+        var _ = Parallel.map(IntStream.range(0, 170).boxed().toList(), 8, i -> {
+            s3.put(root.resolve("f" + i + "." + format), usual);
+            return i;
+        });
+        upload(input.copy("SELECT 5000000000 AS id", "f99." + format));
+        SourceSpec spec = Input.spec("f*." + format);
+        AtomicInteger surveyed = new AtomicInteger();
+        try (LocalSite site = site()) {
+            Function<SurveyRequest, CompletableFuture<Optional<List<Survey>>>> works = request -> {
+                Survey survey =
+                        site.survey(Json.TEXT.readValue(Json.TEXT.writeValueAsString(request), SurveyRequest.class));
+                surveyed.addAndGet(survey.files().size());
+                return completedFuture(Optional.of(List.of(survey)));
+            };
+            var workers = new TreeMap<String, RemoteSite>(Map.of(
+                    "first", new Worker(works),
+                    "second", new Worker(works),
+                    "gone", new Worker(_ -> completedFuture(Optional.empty())),
+                    "paused", new Worker(_ -> new CompletableFuture<>()),
+                    "refusing", new Worker(_ -> failedFuture(new ReckonException(DATA, "no credentials")))));
+            try (Catalog catalog = Catalog.shared(new SpreadSite(site, workers), root.toString(), root.toString())) {
+                Source source = catalog.pin(spec);
+                Source alone = pin(spec);
+                assertThat(surveyed).hasValue(68);
+                assertThat(source.files()).hasSize(170).isEqualTo(alone.files());
+                assertThat(Input.schema(source)).isEqualTo(Input.schema(alone));
+                assertThat(scan(source, "id")).hasSize(170).containsOnlyOnce("5000000000");
+            }
+        }
+    }
+
+    private record Worker(Function<SurveyRequest, CompletableFuture<Optional<List<Survey>>>> answer)
+            implements RemoteSite {
+        @Override
+        public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
+            return answer.apply(requests.getFirst());
+        }
+
+        @Override
+        public CompletableFuture<Optional<InputSite.Sample>> sample(InputSite.SampleRequest request) {
+            throw new AssertionError();
+        }
+
+        @Override
+        public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
+            throw new AssertionError();
+        }
+
+        @Override
+        public boolean sendsHeartbeats() {
+            return true;
+        }
+    }
+
+    private LocalSite site() {
+        return new LocalSite((address, earlier) -> new BucketStore(s3, address, earlier));
+    }
+
     private void upload(Path file) throws Exception {
         s3.upload(file, root.resolve(input.root.relativize(file).toString()));
     }
 
     private Source pin(SourceSpec spec) {
-        try (LocalSite site = new LocalSite((address, earlier) -> new BucketStore(s3, address, earlier));
+        try (LocalSite site = site();
                 Catalog catalog = Catalog.shared(site, root.toString(), root.toString())) {
             catalog.show(_ -> published);
             Source source = catalog.pin(spec);
