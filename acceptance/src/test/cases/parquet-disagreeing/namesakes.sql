@@ -1,1 +1,1 @@
-CREATE TABLE t AS SELECT sum(kg) AS kg FROM read_parquet('*.parquet');
+CREATE TABLE t AS SELECT sum(kg - kg_1) AS kg FROM read_parquet('*.parquet');

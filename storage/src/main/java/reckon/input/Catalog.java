@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -20,6 +21,7 @@ import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -35,7 +37,8 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, Source> pinned = new HashMap<>();
     private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
-    private final Map<SourceSpec, Map<String, String>> conflicts = new HashMap<>();
+    private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
+    private final Map<SourceSpec, Map<String, String>> numbersAsText = new HashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
@@ -120,20 +123,14 @@ public final class Catalog implements AutoCloseable {
      */
     public synchronized void check(Pipeline pipeline, List<Source> read) {
         for (Source source : read) {
-            for (Source.Field field : source.fields()) {
-                String conflict =
-                        conflicts.getOrDefault(source.spec(), Map.of()).get(Layout.keyOf(field.name()));
-                if (conflict != null) {
-                    throw new ReckonException(ReckonException.Kind.DATA, conflict);
-                }
-            }
+            Conflicts.refuseColumns(
+                    examples.getOrDefault(source.spec(), List.of()),
+                    Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
         }
-        if (!csv.isEmpty()) {
-            new TextOrders((source, column) -> Optional.ofNullable(
-                                    csv.get(pipeline.sources().get(source).spec()))
-                            .map(files -> files.reasonsForText().get(column))
-                            .filter(reason -> reason.content() == TextReason.Content.VALUES)
-                            .map(reason -> reason.sentence(column)))
+        if (numbersAsText.values().stream().anyMatch(columns -> !columns.isEmpty())) {
+            new TextOrders((source, column) -> Optional.ofNullable(numbersAsText
+                            .getOrDefault(pipeline.sources().get(source).spec(), Map.of())
+                            .get(column)))
                     .refuseIn(pipeline);
         }
     }
@@ -173,18 +170,23 @@ public final class Catalog implements AutoCloseable {
         if (!spec.published()) {
             Conflicts.refuseCopies(files);
         }
-        conflicts.put(
+        examples.put(
                 spec,
-                Conflicts.ofColumns(AgreedFile.examples(files).stream()
-                        .filter(AgreedFile::hasRows)
-                        .toList()));
+                AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
         List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
+        Map<String, String> misleading = HivePartitions.numbersAsText(files, partitions, options);
+        numbersAsText.put(spec, misleading);
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
             csv.put(spec, admission);
+            admission.reasonsForText().forEach((column, reason) -> {
+                if (reason.content() == TextReason.Content.VALUES) {
+                    misleading.put(column, reason.sentence(column) + CsvHints.ADVICE);
+                }
+            });
             CsvHints.keep(admission, dialect);
             files = admission.files();
         }

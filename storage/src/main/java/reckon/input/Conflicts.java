@@ -5,10 +5,12 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import reckon.input.csv.CsvDialect;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.sql.Sql;
@@ -17,10 +19,10 @@ import reckon.sql.Sql;
 final class Conflicts {
     /** What browsers and file managers add to the name of a file or folder. */
     private static final Pattern COPY_MARK = Pattern.compile(
-            "(?i)(?<=^|/)copy of |( ?\\(\\d+\\)|[- _]+(copy|kopie|copie)( \\d+)?| \\(copy( \\d+)?\\))+(?=[./]|$)");
+            "(?i)(?<=^|/)copy of |( ?\\(\\d+\\)|[- _]+(copy|kopie|copie)( \\d+)?| \\([^/)]*\\bcopy\\b[^/)]*\\)| \\d)+(?=[./]|$)");
 
     /** The name that the second of two namesakes gets. */
-    private static final Pattern RENAMED = Pattern.compile("(.*)_\\d+");
+    private static final Pattern RENAMED = Pattern.compile("(.*)_(\\d+)");
 
     private Conflicts() {}
 
@@ -44,9 +46,12 @@ final class Conflicts {
         }
     }
 
-    /** By key, the columns that mean one thing in one file and another in the next, each with its message. */
-    static Map<String, String> ofColumns(List<AgreedFile> examples) {
-        Map<String, String> conflicts = new HashMap<>();
+    /**
+     * Refuses a column that means one thing in one file and another in the next, or one of two things in one file.
+     *
+     * @param read the keys of the columns that the pipeline reads
+     */
+    static void refuseColumns(List<AgreedFile> examples, Set<String> read) {
         Map<String, AgreedFile> withUnit = new HashMap<>();
         Map<String, AgreedFile> withNamesake = new HashMap<>();
         for (AgreedFile file : examples) {
@@ -55,9 +60,15 @@ final class Conflicts {
                     .collect(Collectors.toSet());
             for (Layout.Field field : file.layout().fields()) {
                 Matcher renamed = RENAMED.matcher(field.name());
-                if (renamed.matches()
-                        && keys.contains(Layout.keyOf(renamed.group(1)))
-                        && !fieldOf(file, renamed.group(1)).name().equals(renamed.group(1))) {
+                if (renamed.matches() && keys.contains(Layout.keyOf(renamed.group(1))) && isRenamed(file, renamed)) {
+                    if (read.contains(Layout.keyOf(renamed.group(1))) && !read.contains(Layout.keyOf(field.name()))) {
+                        throw new ReckonException(
+                                DATA,
+                                file.file().path() + " has the column " + Sql.identifier(renamed.group(1))
+                                        + " twice, and the pipeline reads"
+                                        + " only the first. Rename one; the second is read as "
+                                        + Sql.identifier(field.name()) + ".");
+                    }
                     withNamesake.putIfAbsent(Layout.keyOf(renamed.group(1)), file);
                     withNamesake.putIfAbsent(Layout.keyOf(field.name()), file);
                 }
@@ -69,26 +80,44 @@ final class Conflicts {
         for (AgreedFile file : examples) {
             for (Layout.Field field : file.layout().fields()) {
                 String key = Layout.keyOf(field.name());
+                if (!read.contains(key)) {
+                    continue;
+                }
                 String has = file.file().path() + " has the column " + Sql.identifier(field.name());
-                AgreedFile timed = withUnit.getOrDefault(key, file);
-                if (field.unit() != null
-                        && !field.unit().equals(fieldOf(timed, key).unit())) {
-                    conflicts.putIfAbsent(
-                            key,
-                            has + " in " + field.unit() + ", and "
+                AgreedFile timed = withUnit.get(key);
+                if (timed != null
+                        && field.votes() > 0
+                        && !Objects.equals(field.unit(), fieldOf(timed, key).unit())) {
+                    throw new ReckonException(
+                            DATA,
+                            has + (field.unit() == null ? " without a unit" : " in " + field.unit()) + ", and "
                                     + timed.file().path() + " in "
                                     + fieldOf(timed, key).unit() + ". Read such files apart, and convert them.");
                 }
                 AgreedFile twins = withNamesake.get(key);
-                if (twins != null && !fieldOf(twins, key).name().equals(field.name())) {
-                    conflicts.putIfAbsent(
-                            key,
+                if (twins != null
+                        && (!fieldOf(twins, key).name().equals(field.name())
+                                || !headerOf(twins).equals(headerOf(file)))) {
+                    throw new ReckonException(
+                            DATA,
                             has + ", which can be either of two in "
-                                    + twins.file().path() + " whose names differ only in case. Rename one.");
+                                    + twins.file().path()
+                                    + " whose names are equal or differ only in case. Rename one.");
                 }
             }
         }
-        return conflicts;
+    }
+
+    /** Whether a name such as {@code kg_1} is not the file's own. */
+    private static boolean isRenamed(AgreedFile file, Matcher name) {
+        return !fieldOf(file, name.group(1)).name().equals(name.group(1))
+                || !(headerOf(file).isEmpty() || headerOf(file).contains(name.group(2)));
+    }
+
+    /** That of a CSV file, in any dialect. */
+    private static String headerOf(AgreedFile file) {
+        CsvDialect csv = file.layout().csv();
+        return csv == null ? "" : csv.header().replaceAll("[,;|\"\\s]", "");
     }
 
     private static Layout.Field fieldOf(AgreedFile file, String name) {

@@ -6,12 +6,15 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.net.URLDecoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.input.text.Exact;
@@ -30,6 +33,9 @@ final class HivePartitions {
 
     /** As Hive and Spark, DuckDB and Trino write a NULL. */
     private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "null");
+
+    private static final Predicate<String> NUMBER =
+            Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?").asMatchPredicate();
 
     private static final List<Type> DETECTED = Stream.of(Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
             .map(Type::of)
@@ -99,6 +105,36 @@ final class HivePartitions {
         }
         Layout.checkDistinct(values.keySet(), first);
         return typed(values, options);
+    }
+
+    /** By name, the keys that are detected as text though they are numbers, as {@code 9.0} or beside {@code unknown}, and why. */
+    static Map<String, String> numbersAsText(List<AgreedFile> files, List<Source.Field> keys, ReadOptions options) {
+        Map<String, String> reasons = new HashMap<>();
+        for (Source.Field key : keys) {
+            if (key.type().equals(Type.VARCHAR)
+                    && options.flag("hive_types_autocast", true)
+                    && options.fields("hive_types").stream()
+                            .noneMatch(field -> field.name().equalsIgnoreCase(key.name()))
+                    && files.getFirst().layout().positionOf(key.name()) < 0) {
+                List<String> values = files.stream()
+                        .map(file -> decode(keysOf(file.file().path()).getOrDefault(key.name(), "NULL")))
+                        .distinct()
+                        .filter(value -> !NULLS.contains(value))
+                        .toList();
+                List<String> others = values.stream().filter(NUMBER.negate()).toList();
+                if (others.size() * 2 <= values.size() && others.stream().allMatch(value -> value.matches("\\D{2,}"))) {
+                    values.stream()
+                            .filter(value -> !value.matches("-?\\d+"))
+                            .findFirst()
+                            .ifPresent(value -> reasons.put(
+                                    key.name(),
+                                    "The column " + Sql.identifier(key.name())
+                                            + " is text, since a folder gives it the value " + Sql.literal(value)
+                                            + ". Declare its type with hive_types."));
+                }
+            }
+        }
+        return reasons;
     }
 
     private static List<Source.Field> typed(SortedMap<String, SortedSet<String>> values, ReadOptions options) {

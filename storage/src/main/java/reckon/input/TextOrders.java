@@ -46,7 +46,7 @@ final class TextOrders {
                             ReckonException.Kind.USAGE,
                             "The statement at line " + step.line()
                                     + " would order numbers or dates as text, where 9 is more than" + " 10. " + reason
-                                    + CsvHints.ADVICE + " If text is meant, declare it as VARCHAR.");
+                                    + " If text is meant, declare it as VARCHAR.");
                 });
             }
         }

@@ -174,6 +174,19 @@ class CsvChecksTest extends InputFixture {
                 .hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {"10,20/30,40~skip would pass it", "10,20~skip would pass it", "b,a/20,10~another order"})
+    void skippedHeadersMustAgree(String odd, String cause) throws Exception {
+        String[] options = {"columns", "{x: 'INT', y: 'INT'}", "header", "false", "skip", "1"};
+        input.write("a.csv", "a,b\n1,2\n");
+        input.write("b.csv", "Nr,2026\n3,4\n");
+        assertThat(input.scan(input.pin("*.csv", options))).containsExactly("1, 2", "3, 4");
+        input.write("c.csv", odd.replace('/', '\n'));
+        assertFails(DATA, () -> input.pin("*.csv", options), "c.csv", cause);
+    }
+
     @Test
     void aByteOrderMarkOverrulesTheNamedEncoding() throws Exception {
         String text = "name,kg\nO’Neil €,1\n";

@@ -104,6 +104,8 @@ class FoldersTest extends InputFixture {
                 "n/a(2).csv",
                 "n/a - Copy (2).csv",
                 "n/a copy.csv",
+                "n/a 2.csv",
+                "n/a (conflicted copy 2027-01-04).csv",
                 "n/Copy of a.csv",
                 "n (1)/a.csv"
             })

@@ -8,10 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param header its line as it stands in the file, with its line break if it has one; empty if there is no header
  * @param startsWithWords whether its first line is taken for a record only because it has none of the declared names
+ * @param skipped the names in a header that the option skip passes, or none if it passes a record in that place
  * @param firstRecord where the records start in the text
  */
 public record CsvDialect(
-        Syntax syntax, String header, boolean startsWithWords, int firstRecord, List<CsvColumn> columns, Rules rules) {
+        Syntax syntax,
+        String header,
+        boolean startsWithWords,
+        @Nullable List<String> skipped,
+        int firstRecord,
+        List<CsvColumn> columns,
+        Rules rules) {
     /**
      * What the pipeline says, and so is the same for all files.
      *
@@ -39,12 +46,12 @@ public record CsvDialect(
     }
 
     CsvDialect with(List<CsvColumn> otherColumns) {
-        return new CsvDialect(syntax, header, startsWithWords, firstRecord, List.copyOf(otherColumns), rules);
+        return new CsvDialect(syntax, header, startsWithWords, skipped, firstRecord, List.copyOf(otherColumns), rules);
     }
 
     CsvDialect listingRejects() {
         Rules listing = new Rules(
                 rules.encoding, rules.nulls, rules.quotedNulls, rules.nullPadding, Rejects.LIST, rules.escape);
-        return new CsvDialect(syntax, header, startsWithWords, firstRecord, columns, listing);
+        return new CsvDialect(syntax, header, startsWithWords, skipped, firstRecord, columns, listing);
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,7 +37,9 @@ public final class CsvSource {
 
         /** As its header has them, whatever the pipeline calls them. */
         List<String> ownNames() {
-            return RepeatedHeader.namesOf(dialect()).stream().map(Layout::keyOf).toList();
+            return Lists.map(
+                    Objects.requireNonNullElseGet(dialect().skipped(), () -> RepeatedHeader.namesOf(dialect())),
+                    Layout::keyOf);
         }
 
         Set<String> keys() {
@@ -59,7 +62,11 @@ public final class CsvSource {
         Set<List<Object>> seen = new HashSet<>();
         List<Example> files = examples.stream()
                 .filter(file -> seen.add(List.of(
-                        file.dialect().header(), file.dialect().startsWithWords(), file.names(), file.hasRecords)))
+                        file.dialect().header(),
+                        file.dialect().startsWithWords(),
+                        Optional.ofNullable(file.dialect().skipped()),
+                        file.names(),
+                        file.hasRecords)))
                 .toList();
         ColumnNames declared = new ColumnNames(options);
         List<Set<String>> tables = declared.isComplete()
@@ -96,9 +103,9 @@ public final class CsvSource {
             }
         }
         checkRelated(files, tables);
-        if (options.has("names")) {
-            checkSameOrder(files);
-        }
+        checkByPosition(files.stream()
+                .filter(file -> options.has("names") || file.dialect().skipped() != null)
+                .toList());
     }
 
     /** A file without a header goes by the declared order. If it is the exception, some header must have that order too. */
@@ -111,13 +118,17 @@ public final class CsvSource {
         }
     }
 
-    /** The option names goes by position. */
-    private static void checkSameOrder(List<Example> files) {
+    /** Where the pipeline names the columns by position, with names or by skipping the header. */
+    private static void checkByPosition(List<Example> files) {
+        boolean anyNames = files.stream().anyMatch(file -> !file.ownNames().isEmpty());
         Map<Set<String>, Example> byNames = new HashMap<>();
         for (Example file : files) {
+            if (anyNames && List.of().equals(file.dialect().skipped())) {
+                throw file.failure("has a record where other files have their header, and skip would pass it");
+            }
             Example first = byNames.putIfAbsent(Set.copyOf(file.ownNames()), file);
             if (first != null && !first.ownNames().equals(file.ownNames())) {
-                throw file.failure("has the columns of " + first.path + " in another order. Leave out names");
+                throw file.failure("has the columns of " + first.path + " in another order. Let the headers name them");
             }
         }
     }

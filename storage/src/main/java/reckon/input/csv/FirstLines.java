@@ -125,7 +125,7 @@ final class FirstLines {
         return lines;
     }
 
-    private Optional<Line> split(int start, Syntax syntax) {
+    Optional<Line> split(int start, Syntax syntax) {
         Splitter splitter = new Splitter(syntax);
         int next = start >= text.filled
                 ? Splitter.INCOMPLETE

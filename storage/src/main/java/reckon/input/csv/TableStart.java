@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import reckon.input.csv.FirstLines.Line;
 import reckon.plan.ReckonException;
 
@@ -59,6 +60,7 @@ final class TableStart {
                 skipped.syntax(),
                 "",
                 false,
+                skippedNames(skipped),
                 length,
                 names.columns(List.of(), false, options.spelling()),
                 options.rules());
@@ -137,9 +139,24 @@ final class TableStart {
                 syntax.with(syntax.delimiter(), syntax.carriageReturns(), isPadded(line, header)),
                 header ? lines.textOf(line) : "",
                 !header && line.fields().stream().noneMatch(TableStart::isValue),
+                header ? null : skippedNames(line),
                 header ? line.next() : line.start(),
                 names.columns(line.fields(), header, options.spelling()),
                 options.rules());
+    }
+
+    /** Null unless the last line that skip passes is as full as a header. */
+    private @Nullable List<String> skippedNames(Line first) {
+        return Optional.of(options.skip())
+                .filter(skip -> skip > 0)
+                .flatMap(skip -> lines.split(lines.startOf(skip - 1), first.syntax()))
+                .filter(line -> line.fields().size() == first.fields().size()
+                        && line.fields().stream().noneMatch(String::isBlank))
+                .map(line -> line.fields().stream().anyMatch(PERIOD.negate().and(TableStart::isValue))
+                                && !hasWordAboveValues(line)
+                        ? List.<String>of()
+                        : line.fields())
+                .orElse(null);
     }
 
     /** The options header and skip hold for all files, and one depot may leave out its header or its title. */

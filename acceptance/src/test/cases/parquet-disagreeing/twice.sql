@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT sum(kg - kg_1) AS kg FROM read_csv('twice/*.csv');
