@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,8 +56,12 @@ public final class S3Store {
     private final Uploads uploads;
 
     public S3Store(S3Settings settings) {
-        this.gateways = new Gateways(settings);
-        this.uploads = new Uploads(gateways, settings.timeout(), Uploads.PART_BYTES);
+        this(new Gateways(settings), settings.timeout());
+    }
+
+    S3Store(Gateways gateways, Duration timeout) {
+        this.gateways = gateways;
+        this.uploads = new Uploads(gateways, timeout, Uploads.PART_BYTES);
     }
 
     /** The store that this process's environment names. */
@@ -67,13 +72,13 @@ public final class S3Store {
         return shared;
     }
 
-    /** So that the first upload does not wait for the SDK to be loaded and compiled. Nothing leaves the machine. */
+    /** So that the first read or upload does not wait for the SDK to be loaded and compiled. Nothing leaves the machine. */
     public void warmUp() {
         gateways.prepare();
         try {
-            UploadRehearsal.run();
+            StoreRehearsal.run();
         } catch (IOException e) {
-            throw ReckonException.of("rehearse uploads", e);
+            throw ReckonException.of("rehearse requests to the store", e);
         }
     }
 

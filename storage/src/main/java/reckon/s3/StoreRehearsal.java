@@ -11,28 +11,30 @@ import java.net.URI;
 import java.util.List;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 
-/** Takes uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that drops them. */
-final class UploadRehearsal {
+/** Takes reads and uploads the whole way, with made-up keys, to a server of its own on 127.0.0.1 that keeps nothing. */
+final class StoreRehearsal {
     private static final String HOST = "127.0.0.1";
     private static final int UPLOADS = 60;
     private static final int BYTES = 2 << 20;
+    private static final int READS = 300;
+    private static final int READ_BYTES = 2 * Download.SEGMENT_BYTES;
     private static final int OK = 200;
     private static final int NO_BODY = -1;
 
-    private UploadRehearsal() {}
+    private StoreRehearsal() {}
 
     static void run() throws IOException {
-        HttpServer server =
-                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", UploadRehearsal::drop);
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral(HOST), 0), 0, "/", StoreRehearsal::answer);
         server.start();
         try {
-            uploadTo(URI.create("http://" + HOST + ":" + server.getAddress().getPort()));
+            use(URI.create("http://" + HOST + ":" + server.getAddress().getPort()));
         } finally {
             server.stop(0);
         }
     }
 
-    private static void uploadTo(URI server) {
+    private static void use(URI server) {
         Gateways gateways = new Gateways(
                 new S3Settings(
                         List.of(server, server, server),
@@ -52,12 +54,21 @@ final class UploadRehearsal {
         for (int i = 0; i < UPLOADS; i++) {
             var _ = uploads.putAnew(() -> new ByteArrayInputStream(body), BYTES, () -> object, i, () -> false);
         }
+        S3Store store = new S3Store(gateways, S3Settings.DEFAULT_TIMEOUT);
+        for (int i = 0; i < READS; i++) {
+            store.read(object, "version", 0, READ_BYTES).close();
+        }
     }
 
-    private static void drop(HttpExchange exchange) throws IOException {
+    private static void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
-            exchange.sendResponseHeaders(OK, NO_BODY);
+            if (exchange.getRequestMethod().equals("GET")) {
+                exchange.sendResponseHeaders(OK, READ_BYTES);
+                exchange.getResponseBody().write(new byte[READ_BYTES]);
+            } else {
+                exchange.sendResponseHeaders(OK, NO_BODY);
+            }
         }
     }
 }
