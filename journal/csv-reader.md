@@ -17,8 +17,8 @@ Say what is accepted, and refuse the rest ("Read every CSV dialect with one read
 
 - **Values.** `input.text` has a grammar for each type, and serves CSV fields, detection and folder keys. DuckDB casts only what needs the
   run's zone, and intervals, UUIDs, blobs, JSON and nested values. A nested value fits if it is written back as it came.
-- **Records.** One splitter marks the fields of a window, 64 bytes at a time, and looks into none. The filters' columns are converted
-  next, and the others only in the rows that pass. A faster splitter need replace only `Splitter`.
+- **Records.** A window's lines are found and their fields counted. The filters' columns are converted next, and the others only in the rows
+  that pass. [csv-speed](csv-speed.md) has the details.
 - **The top of a file.** Each file is read by its own first 32 KiB. Only types are voted on, by eight files and one of each dialect.
   They are the first by a hash of the path, so each site has looked at those that it holds. With eight voters on each site, types depended on placement.
 - **Cutting.** A line break is a safe cut if it cannot be inside quotes: the next lone quote is not followed by a delimiter or line end,
@@ -115,7 +115,7 @@ up to the comma. The last gave 7%, but lost it to the branch that semicolons nee
 
 `ByteMasks` then moved the search into loops over 8 KiB that the compiler can vectorise, and delimiters are marked twelve at a time without a branch.
 The splitter alone, in MB/s of thread time on a loaded machine, two tries: 2,082 and 1,868 became 3,094 and 2,012 with AVX-512, and 1,655 and 1,360 became
-1,629 and 1,887 with AVX2. The [whole night](../docs/benchmarks.md#against-release-020) showed no gain with AVX2, and this change was not timed apart from others.
+1,629 and 1,887 with AVX2. The [whole night](../docs/benchmarks.md#against-release-020) showed no gain with AVX2, and this change was not timed apart from others. It [was replaced](csv-speed.md).
 
 ## Files as people save them
 
