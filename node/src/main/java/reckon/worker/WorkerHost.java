@@ -272,7 +272,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
             computed.close();
             throw new ReckonException(Kind.TRANSIENT, "The attempt was cancelled");
         }
-        TaskReport report = computed.store(job::isHurried);
+        TaskReport report = computed.store(job::takeLeaveToRepeat);
         onCore(now -> core.finished(job, report, millis, now));
     }
 

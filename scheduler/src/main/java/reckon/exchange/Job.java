@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import reckon.plan.Fold;
 import reckon.plan.TaskReport;
 import reckon.protocol.Order;
@@ -35,7 +36,7 @@ public final class Job {
     private final Map<Integer, Fold.State> states = new TreeMap<>();
     private final Map<Integer, Set<Block>> foldedBlocks = new HashMap<>();
     private volatile boolean cancelled;
-    private volatile boolean hurried;
+    private final AtomicBoolean hurried = new AtomicBoolean();
 
     /** @param inputs retained for it, by edge and producer */
     Job(Order.Assign assign, RunShape shape, Map<Integer, List<Block>> inputs) {
@@ -117,13 +118,13 @@ public final class Job {
         cancelled = true;
     }
 
-    /** Whether its uploads may be repeated. Any thread may ask. */
-    public boolean isHurried() {
-        return hurried;
+    /** Uses up the leave to repeat an upload, if it has that. Any thread may call. */
+    public boolean takeLeaveToRepeat() {
+        return hurried.getAndSet(false);
     }
 
     void hurry() {
-        hurried = true;
+        hurried.set(true);
     }
 
     long inputBytes() {

@@ -80,7 +80,7 @@ public sealed interface Order {
 
     record Cancel(String run, long attempt) implements InRun {}
 
-    /** The store has room, so an upload of this attempt that makes no headway may be sent again. */
+    /** The store has room, so an upload of this attempt that makes no headway may be sent once more. */
     record Hurry(String run, long attempt) implements InRun {}
 
     /**

@@ -32,8 +32,8 @@ final class Attempt {
     /** It has stopped waiting for pushes, and has asked where some of its input is. */
     boolean pulls;
 
-    /** It may repeat its uploads. */
-    boolean hurried;
+    /** When it may next get leave to repeat an upload. */
+    long nextHurryMillis;
 
     String note = "";
 

@@ -27,6 +27,7 @@ final class RunDriver {
     private final Results results;
     private final Recovery recovery;
     private final Balancer balancer;
+    private final LateUploads lateUploads;
     private final Progress progress;
     private final Order.Begin begin;
     private final long begunMillis;
@@ -44,6 +45,7 @@ final class RunDriver {
         results = new Results(run, lineage, placement);
         recovery = new Recovery(run, lineage);
         balancer = new Balancer(run, placement);
+        lateUploads = new LateUploads(run);
         progress = new Progress(run, lineage);
 
         begin = new Order.Begin(
@@ -154,6 +156,7 @@ final class RunDriver {
                 StageState stage = attempt.task.stage;
                 long millis = run.now - attempt.storingMillis;
                 stage.times.stored(millis);
+                lateUploads.stored();
                 stage.storeLoad.stored(millis, stage.tasks.size() - stage.finished, run.now);
             } else {
                 computed(attempt, finished.result().millis());
@@ -216,7 +219,7 @@ final class RunDriver {
     void balance() {
         if (!takingOver) {
             balancer.tick();
-            LateUploads.hurry(run);
+            lateUploads.tick();
         }
     }
 

@@ -63,10 +63,16 @@ class StoringTest {
         writers.subList(0, 25).forEach(many::finish);
         many.pass(1_700);
         assertThat(many.hurried).isEmpty();
-        many.pass(1_000);
+        many.pass(500);
         assertThat(many.hurried)
                 .containsExactlyElementsOf(
                         writers.stream().skip(25).limit(10).map(Given::attempt).toList());
+
+        many.pass(8_000);
+        assertThat(many.hurried).as("while the store stands still").hasSize(20);
+        many.finish(writers.get(25));
+        many.pass(2_000);
+        assertThat(many.hurried).hasSize(23);
     }
 
     @Test

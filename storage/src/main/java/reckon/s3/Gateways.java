@@ -115,7 +115,7 @@ final class Gateways {
     private <T> T race(String what, AtomicLong usualNanos, S3Store.Request<T> request) {
         long startNanos = System.nanoTime();
         long patienceNanos = Math.max(PATIENCE.toNanos(), USUAL_TIMES * usualNanos.get());
-        T answer = race(what, anyTurn(), new Race(patienceNanos, () -> true), request);
+        T answer = race(what, anyTurn(), Race.unasked(patienceNanos), request);
         long nanos = Math.min(System.nanoTime() - startNanos, patienceNanos);
         usualNanos.updateAndGet(usual -> usual + (nanos - usual) / REMEMBERED);
         return answer;

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 
@@ -19,20 +20,31 @@ import java.util.function.IntFunction;
  * <p>If a repeat makes no headway either, although bytes are leaving, the link is the limit. Then only the first goes on.
  */
 final class Race {
-    private static final int MOST_COPIES = 3;
+    /** Under way at once. A further one takes the place of the oldest. */
+    private static final int MOST_REPEATS = 2;
+
     private static final long LOOK_MILLIS = 20;
 
     private final long patienceNanos;
-    private final BooleanSupplier mayRepeat;
+    private final BooleanSupplier takeLeave;
+    private final Set<Thread> underWay = ConcurrentHashMap.newKeySet();
     private final Set<Thread> waitingForStore = ConcurrentHashMap.newKeySet();
-    private final Set<Thread> brokenOff = ConcurrentHashMap.newKeySet();
     private volatile long headwayNanos = System.nanoTime();
     private volatile long tricklesUntilNanos = headwayNanos;
 
-    /** @param patienceNanos before the first repeat; the next one waits twice as long */
-    Race(long patienceNanos, BooleanSupplier mayRepeat) {
+    /**
+     * @param patienceNanos before the first repeat; later ones wait twice as long
+     * @param takeLeave each true answer allows one repeat
+     */
+    Race(long patienceNanos, BooleanSupplier takeLeave) {
         this.patienceNanos = patienceNanos;
-        this.mayRepeat = mayRepeat;
+        this.takeLeave = takeLeave;
+    }
+
+    /** One that needs nobody's leave, and so repeats only a few times. */
+    static Race unasked(long patienceNanos) {
+        AtomicInteger left = new AtomicInteger(MOST_REPEATS);
+        return new Race(patienceNanos, () -> left.getAndDecrement() > 0);
     }
 
     void madeHeadway() {
@@ -51,57 +63,72 @@ final class Race {
 
     /**
      * @param copy takes its number, from 0, and ends when it is interrupted
-     * @param repeats each copy but the first holds one
+     * @param places each repeat that is under way holds one
      */
-    <T> T run(IntFunction<T> copy, Semaphore repeats) throws InterruptedException {
+    <T> T run(IntFunction<T> copy, Semaphore places) throws InterruptedException {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        List<Thread> copies = new ArrayList<>();
+        List<Thread> repeats = new ArrayList<>();
         try {
-            copies.add(start(copy, 0, answer));
-            while (true) {
+            start(copy, 0, answer);
+            for (int begun = 1; ; ) {
                 try {
                     return answer.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
                 } catch (TimeoutException e) {
-                    if (!isLate(copies.size())) {
+                    if (!isLate(begun)) {
                         continue;
                     }
-                    if (copies.size() > 1 && System.nanoTime() - tricklesUntilNanos < 0) {
-                        copies.stream().skip(1).forEach(this::breakOff);
-                    } else if (copies.size() < MOST_COPIES && repeats.tryAcquire()) {
-                        copies.add(start(copy, copies.size(), answer));
-                    }
+                }
+                if (begun > 1 && System.nanoTime() - tricklesUntilNanos < 0) {
+                    repeats.forEach(this::breakOff);
+                    return answer.get();
+                }
+                if (findPlace(repeats, places)) {
+                    repeats.add(start(copy, begun++, answer));
                 }
             }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         } finally {
-            copies.forEach(this::breakOff);
-            repeats.release(Math.max(0, copies.size() - 1));
+            underWay.forEach(this::breakOff);
+            places.release(repeats.size());
         }
     }
 
-    private boolean isLate(int copies) {
-        return brokenOff.isEmpty()
-                && waitingForStore.size() == copies
-                && System.nanoTime() - headwayNanos > patienceNanos << (copies - 1)
-                && mayRepeat.getAsBoolean();
+    private boolean isLate(int begun) {
+        return waitingForStore.containsAll(underWay)
+                && System.nanoTime() - headwayNanos > (begun == 1 ? 1 : 2) * patienceNanos;
+    }
+
+    private boolean findPlace(List<Thread> repeats, Semaphore places) {
+        boolean isNew = repeats.size() < MOST_REPEATS && places.tryAcquire();
+        if ((!isNew && repeats.isEmpty()) || !takeLeave.getAsBoolean()) {
+            places.release(isNew ? 1 : 0);
+            return false;
+        }
+        if (!isNew) {
+            breakOff(repeats.removeFirst());
+        }
+        return true;
     }
 
     private void breakOff(Thread copy) {
-        brokenOff.add(copy);
+        underWay.remove(copy);
         copy.interrupt();
     }
 
     /** On a virtual thread, since interrupting one closes the socket that it waits for. */
     private <T> Thread start(IntFunction<T> copy, int number, CompletableFuture<T> answer) {
-        return Thread.ofVirtual().name("store-request").start(() -> {
+        Thread thread = Thread.ofVirtual().name("store-request").unstarted(() -> {
             try {
                 answer.complete(copy.apply(number));
             } catch (RuntimeException | Error e) {
-                if (!brokenOff.contains(Thread.currentThread())) {
+                if (underWay.contains(Thread.currentThread())) {
                     answer.completeExceptionally(e);
                 }
             }
         });
+        underWay.add(thread);
+        thread.start();
+        return thread;
     }
 }

@@ -33,21 +33,23 @@ class RaceTest {
     }
 
     @Test
-    void thirdCopyWinsIfTwoHang() throws InterruptedException {
-        Race race = new Race(PATIENCE_NANOS, () -> true);
-        int winner = race.run(copy -> waitForStore(race, copy, () -> copy == 2), repeats);
-        assertThat(winner).isEqualTo(2);
+    void laterRepeatsTakeThePlacesOfThoseThatHang() throws InterruptedException {
+        Race race = new Race(PATIENCE_NANOS, () -> begun.size() < 5);
+        int winner = race.run(
+                copy -> waitForStore(race, copy, () -> copy == 4 && brokenOff.containsAll(List.of(1, 2))), repeats);
+        assertThat(winner).isEqualTo(4);
         assertThat(repeats.availablePermits()).isEqualTo(2);
     }
 
     @Test
     void onASlowLinkTheRepeatIsBrokenOffAndTheFirstGoesOn() throws InterruptedException {
-        Race[] race = new Race[1];
-        race[0] = new Race(10 * PATIENCE_NANOS, () -> {
-            race[0].sentSome();
-            return true;
-        });
-        int winner = race[0].run(copy -> waitForStore(race[0], copy, () -> copy == 0 && !brokenOff.isEmpty()), repeats);
+        Race race = new Race(10 * PATIENCE_NANOS, () -> true);
+        int winner = race.run(
+                copy -> waitForStore(race, copy, () -> {
+                    race.sentSome();
+                    return copy == 0 && !brokenOff.isEmpty();
+                }),
+                repeats);
         assertThat(winner).isZero();
         assertThat(begun).containsExactly(0, 1);
     }

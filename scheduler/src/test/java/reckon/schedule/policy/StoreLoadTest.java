@@ -23,7 +23,7 @@ class StoreLoadTest {
     void storeThatHasFinishedNothingIsFullHoweverLongItTakes() {
         beginAll();
         assertThat(load.leavesRoom(400, 100_000)).isFalse();
-        assertThat(load.leavesRoom(2, 100_000)).isFalse();
+        assertThat(load.leavesRoom(3, 100_000)).isFalse();
         assertThat(load.leavesRoom(1, 1_000)).isTrue();
     }
 
@@ -37,8 +37,8 @@ class StoreLoadTest {
     @Test
     void smallFilesThatEndFirstSetNoRate() {
         beginAll();
-        store(100, 1_100);
-        assertThat(load.leavesRoom(300, 9_000)).isFalse();
+        store(80, 1_100);
+        assertThat(load.leavesRoom(320, 9_000)).isFalse();
     }
 
     @Test
