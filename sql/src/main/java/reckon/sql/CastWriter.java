@@ -30,7 +30,30 @@ final class CastWriter {
                     ? guarded(value, source, cast.to())
                     : let(value, "operand", name -> guarded(name, source, cast.to()));
         }
+        if (from.equals(Type.VARCHAR) && cast.to().isExact()) {
+            value = withAllDigits(value, cast.input() instanceof Expr.Ref);
+        }
         return attempt + ExprWriter.cast(value, cast.to());
+    }
+
+    /** A spreadsheet makes 1.23457E+17 of a long id. A column is spared the pattern unless it has such an exponent. */
+    private static String withAllDigits(String text, boolean isColumn) {
+        String guarded = "regexp_replace(" + text
+                + ", '^\\s*-?\\d\\.\\d{1,9}E\\+[1-9]\\d', '(a spreadsheet has dropped its last digits) \\0')";
+        return isColumn ? "CASE WHEN contains(%1$s, '+') THEN %2$s ELSE %1$s END".formatted(text, guarded) : guarded;
+    }
+
+    /** The text for a call of strptime. DuckDB takes 27 for a year of {@code %Y}, where the call must fail. */
+    static String withCentury(Expr.Call call, String text) {
+        if (!(call.arguments().getLast() instanceof Expr.Literal(Type _, String format))
+                || format == null
+                || !format.contains("%Y")) {
+            return text;
+        }
+        UnaryOperator<String> guard = name ->
+                "CASE WHEN %1$s GLOB '*[0-9][0-9][0-9][0-9]*' OR NOT (%1$s GLOB '*[0-9]*') THEN %1$s ELSE %2$s || %1$s END"
+                        .formatted(name, Sql.literal("(no year of four digits; use %y) "));
+        return call.arguments().getFirst() instanceof Expr.Ref ? guard.apply(text) : let(text, "operand", guard);
     }
 
     /** Whether the cast makes a date, time or interval of some text. */

@@ -20,6 +20,7 @@ record ExprWriter(int taskIndex) {
     /** These look like functions but are syntax, so their names cannot be quoted. */
     private static final Set<String> KEYWORD_CALLS = Set.of("coalesce", "try");
 
+    private static final Set<String> TIME_PARSERS = Set.of("strptime", "try_strptime");
     private static final Set<String> EXTREMES = Set.of("min", "max");
     /** These give one of their values, and no order says which of several equal ones. */
     private static final Set<String> PICKS =
@@ -107,8 +108,11 @@ record ExprWriter(int taskIndex) {
     }
 
     private String call(Expr.Call call) {
-        String sql = function(call.function()) + "(" + Sql.commas(call.arguments(), argument -> operand(call, argument))
-                + ")";
+        List<String> operands = new ArrayList<>(Lists.map(call.arguments(), argument -> operand(call, argument)));
+        if (TIME_PARSERS.contains(call.function())) {
+            operands.set(0, CastWriter.withCentury(call, operands.getFirst()));
+        }
+        String sql = function(call.function()) + "(" + String.join(", ", operands) + ")";
         // DuckDB computes a repeated cast once and outside its guard, where it raises.
         return isGuard(call) ? shielded(call, sql) : sql;
     }

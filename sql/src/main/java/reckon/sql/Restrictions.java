@@ -32,6 +32,7 @@ final class Restrictions {
 
     static void checkText(Fragment text, Map<String, String> variables) {
         for (int index = 0; index < text.size(); index++) {
+            CutConstants.checkInterval(text, index);
             String function = text.callAt(index);
             int line = text.at(index).line();
             // "query" is also a likely name for a CTE with a column list.
@@ -70,6 +71,7 @@ final class Restrictions {
             if (Nodes.type(node).equals("LOGICAL_POSITIONAL_JOIN")) {
                 throw new Refusal("POSITIONAL JOIN is not supported: rows have no position; join on row_number()");
             }
+            CutConstants.checkComparison(node);
             String function = Nodes.function(node);
             if (sortedIn(node, function).anyMatch(Restrictions::hasIntervalInMap)) {
                 throw new Refusal("DuckDB sorts the intervals in a MAP wrongly, with 25 hours before 1 day;"

@@ -15,7 +15,8 @@ enum WholeText {
     TIME("({date}[T\\s]+)?{time}{utc}?", "??:??:##"),
     TIMETZ("({date}[T\\s]+)?{time}({utc}|{offset})?", "??:??:##+##"),
     TIMESTAMP("{word}|{date}([T\\s]+{time}{utc}?)?", "####-??-?????:??:##"),
-    TIMESTAMPTZ("{word}|{date}.*", "####-*"),
+    /** A short name stands for several zones: DuckDB takes BST for Bangladesh. */
+    TIMESTAMPTZ("{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT)|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?", "####-*#"),
     INTERVAL("[^:]*({time})?", "??:??:##");
 
     /** For SQL that runs as the user wrote it, where the operand can be of any type. Every database has it. */
@@ -75,7 +76,13 @@ enum WholeText {
     }
 
     String complaint() {
-        return COMPLAINT + name() + "; use " + (this == INTERVAL ? "" : "strptime, TIMESTAMPTZ or ") + "a part of it) ";
+        return COMPLAINT + name() + "; use "
+                + (this == INTERVAL
+                        ? ""
+                        : this == TIMESTAMPTZ
+                                ? "strptime, a zone such as Europe/London or "
+                                : "strptime, TIMESTAMPTZ or ")
+                + "a part of it) ";
     }
 
     /** @param text a VARCHAR that is cheap to repeat */

@@ -60,6 +60,8 @@ class CsvEndLinesTest extends InputFixture {
                 "id,who,kg/S1,,1/S2,,2/S3,,3/S4,,6",
                 "id,who,n,kg/S1,a,1,5/S2,b,1,6/S3,c,1,7/S4,Total,3,9",
                 "id,kg/C1,5/C2,6/ALL,7",
+                "unit,day,kg/T-12,2027-01-10,1.5/T-14,2027-01-11,2.5/trailer,2027-01-12,13.2",
+                "who,note,kg/Acme,x,10/Beta,y,20/Gamma,z,7/Total,,5",
                 "id,scope,kg/1,all,5/2,all,5",
                 "who,city,kg/Acme,Kiel,5/Beta,Ulm,6/Big Corp,,",
                 "id,who,kg/S1,a,5/S2,b,6/UNKNOWN,,",

@@ -80,6 +80,7 @@ class CsvHeadersTest extends InputFixture {
                 "a;b/x;1.250/y;2.000/~filename=false~thousands or decimals",
                 "a\tb/x\t1.000/y\t2.000/~types={b: 'INT'}~thousands or decimals",
                 "a\tb/x\t1.000/y\t980/~filename=false~thousands or decimals",
+                "kg,eur/1.250,\"3,50\"/980,\"4,75\"/~filename=false~thousands or decimals",
                 "1,none/2,3/~filename=false~a header or a record",
                 "id,weight/8,5/~columns={id: 'INT', amount: 'INT'}~amount",
                 "x,y/1,2/~columns={a: 'INT', b: 'INT'}&header=true~none of the columns a, b",

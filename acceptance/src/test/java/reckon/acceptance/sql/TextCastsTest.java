@@ -62,6 +62,8 @@ class TextCastsTest {
             TIMESTAMP    | 2027/1/4 3:15                     | 2027-01-04 03:15:00
             TIMESTAMP    | -infinity                         | -infinity
             TIMESTAMPTZ  | 04/01/27 10:00:00                 | null
+            TIMESTAMPTZ  | 2027-07-04 10:00:00 BST           | null
+            TIMESTAMPTZ  | 2027-07-04 10:00:00 IST           | null
             DATE         | 04/01/27                          | null
             DATE         | 2027-01-04 23:30:00 tomorrow      | null
             DATE         | 2027-01-04 23:30:00+02            | 2027-01-04
@@ -82,6 +84,46 @@ class TextCastsTest {
         String sql =
                 pipeline("SELECT TRY_CAST(s AS #), TRY(trim(s)::#), TRY_CAST(@ AS #) FROM t".replace("#", type), text);
         assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(String.join(",", value, value, value));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            s::TIMESTAMPTZ                  | 2027-07-04 10:00:00 BST | Europe/London
+            hour(@::TIMESTAMPTZ)            | 2027-07-04 10:00:00 EST | Europe/London
+            strptime(s, '%d/%m/%Y')         | 04/01/27                | four digits
+            strptime(trim(s), '%d/%m/%Y')   | 04/01/27                | four digits
+            strptime(@, '%d/%m/%Y')         | 04/01/27                | four digits
+            s::BIGINT                       | 1.23457E+17             | last digits
+            moment + INTERVAL @ HOUR        | 1.5                     | lose its fraction
+            moment + INTERVAL (0.5) DAY     | x                       | lose its fraction
+            moment::DATE < @                | 2027-01-04 10:00        | cannot hold
+            @ <= moment::DATE               | 2027-01-04T00:00:00.5   | cannot hold
+            year(moment) IN ('1', @)        | 2026.6                  | cannot hold
+            1.25 = @                        | 1.254                   | cannot hold
+            """)
+    void nothingIsDroppedUnasked(String value, String text, String cause) {
+        String sql = pipeline("SELECT " + value + " FROM t", text);
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-07-04 10:00:00 Europe/London | 9
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-07-04T10:00:00Z              | 10
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027/07/04 10:00:00 Japan         | 1
+            year(strptime(s, '%d/%m/%Y'))                              | 04/01/0001                        | 1
+            year(strptime(s, '%d/%m/%y'))                              | 04/01/27                          | 2027
+            s::BIGINT                                                  | 1.5E+3                            | 1500
+            second(moment + INTERVAL @ SECOND)                         | 1.5                               | 2
+            minute(moment + INTERVAL @ HOUR + INTERVAL '1.5 hours')    | 2.0                               | 45
+            moment::DATE BETWEEN '2027-01-04 00:00:00' AND @           | 2027-01-04 23:59:59               | true
+            moment::DATE = date(@) AND moment::DATE = @::DATE          | 2027-01-04 10:00                  | true
+            moment::DATE = DATE @ AND moment > @                       | 2027-01-04 10:00                  | true
+            year(moment) = @                                           | 2027.0                            | true
+            """)
+    void whatLosesNothingOrIsAskedForIsComputed(String value, String text, String result) {
+        assertThat(rows(engine.check(pipeline("SELECT " + value + " FROM t", text), InProcess.OPTIONS)))
+                .containsExactly(result);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package reckon.input.csv;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
             Pattern.compile(" *-?\\d+\\.\\d+ *").asMatchPredicate();
     private static final Predicate<String> DECIMAL_COMMA =
             Pattern.compile(" *-?[\\d.]+,\\d+ *").asMatchPredicate();
+    private static final Pattern QUOTED_COMMA = Pattern.compile("\"-?[\\d.]+,\\d\\d?\"");
     private static final Predicate<String> BELOW_THOUSAND =
             Pattern.compile(" *-?[1-9]\\d{0,2} *").asMatchPredicate();
 
@@ -45,7 +47,7 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                     }
                     boolean cut = file.isPlain() && dialect.canBeCut();
                     return new CsvOutline(
-                            withSpellings(dialect, records, options),
+                            withSpellings(dialect, head, records, options),
                             head.isWhole() ? records.lines() : (long) (Math.max(1, records.lines()) / head.share()),
                             cut ? (int) Math.max(1, Math.ceilDiv(stored.size(), PIECE_BYTES)) : 1);
                 }
@@ -64,13 +66,20 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
         }
     }
 
-    private static CsvDialect withSpellings(CsvDialect dialect, HeadRecords records, CsvOptions options) {
+    /** As in {@code "3,50"}. It makes no texts of fields, since it is asked of every usual file. */
+    private static boolean hasQuotedComma(CsvFile.Head head) {
+        String text = new String(head.text(), ISO_8859_1);
+        return text.indexOf('"') >= 0 && QUOTED_COMMA.matcher(text).find();
+    }
+
+    private static CsvDialect withSpellings(
+            CsvDialect dialect, CsvFile.Head head, HeadRecords records, CsvOptions options) {
         Predicate<Predicate<String>> hasAny =
                 test -> IntStream.range(0, dialect.columns().size())
                         .anyMatch(position -> records.texts(position).anyMatch(test));
         String delimiter = dialect.syntax().delimiter();
         boolean pointIsSure = options.namesPoint()
-                || delimiter.equals(",")
+                || (delimiter.equals(",") && !hasQuotedComma(head))
                 || hasAny.test(DECIMAL_POINT.and(text -> !PointDoubt.mayBeGrouped(text)));
         boolean hasCommas = !pointIsSure && hasAny.test(DECIMAL_COMMA);
         List<CsvColumn> columns = new ArrayList<>();

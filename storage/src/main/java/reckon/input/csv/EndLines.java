@@ -119,13 +119,19 @@ final class EndLines {
         if (isAlone(fields) && all.matches("(?s).+ .+ .+") && row > 1 && gapAbove(lines, row) > gapAbove(lines, 1)) {
             return "a note below the table";
         }
-        if (((isAlone(fields) && SENTENCE.test(all)) || LABEL.test(fields.getFirst()))
+        if (((isAlone(fields) && SENTENCE.test(all)) || (LABEL.test(fields.getFirst()) && !isFull(fields)))
                 && near.stream().allMatch(other -> CODE.test(other.getFirst()))) {
             return "a note or a total, since the records near it start with a code";
         }
         return atTop && row == 0 && !HAS_DIGIT.test(all) && hasUnits(fields, near)
                 ? "a line of units or a second header"
                 : null;
+    }
+
+    /** Whether it has no gap, and more than numbers after its first field, as a record of the unit {@code trailer} has. */
+    private boolean isFull(List<String> fields) {
+        return !fields.contains("")
+                && fields.stream().skip(1).anyMatch(field -> Double.isNaN(TotalsLine.number(field, dialect)));
     }
 
     /** Whether it has only a first field. */

@@ -158,6 +158,7 @@ final class TotalsLine {
                     && gap
                     && rows >= ADDENDS
                     && !hasOwnText()
+                    && Arrays.stream(amounts).anyMatch(at -> Math.abs(numbers[at]) * 2 > turnovers[at])
                     && !fields.getFirst().equalsIgnoreCase("all")) {
                 // A sheet with hidden rows shows another sum than it saves.
                 return true;

@@ -1,0 +1,73 @@
+package reckon.sql;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import reckon.plan.Type;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Refuses constants of which DuckDB would drop a part without being asked. A cast that is written out may round, or take a
+ * timestamp's date.
+ */
+final class CutConstants {
+    private static final Pattern FRACTION_OF_A_UNIT = Pattern.compile(
+            "(?i)\\s*[('][(' ]*-?\\d*\\.\\d*[1-9]\\d* *[)']+\\s*(minute|hour|day|week|month|quarter|year|decade|centur|millenn)\\w*");
+    private static final Pattern TIME_OF_DAY = Pattern.compile("[T ][0:.]*[1-9][\\d:.]*(?<=:[\\d.]{1,12})");
+    private static final Pattern NUMBER = Pattern.compile("[-+]?\\d*\\.?\\d+([eE][-+]?\\d{1,3})?");
+
+    private CutConstants() {}
+
+    /** {@code INTERVAL '1.5' HOUR} is one hour. */
+    static void checkInterval(Fragment text, int index) {
+        Token word = text.at(index);
+        if (word.is("interval")) {
+            Matcher rest = FRACTION_OF_A_UNIT
+                    .matcher(text.file())
+                    .region(word.end(), text.file().length());
+            if (rest.lookingAt()) {
+                throw new Refusal(
+                        word.line(),
+                        "INTERVAL" + rest.group()
+                                + " would lose its fraction; put the unit inside the quotes, as in INTERVAL '1.5 hours'");
+            }
+        }
+    }
+
+    /** A text that is compared gets the type of the other side, so that {@code 1 = '1.4'}. */
+    static void checkComparison(JsonNode node) {
+        if (!Nodes.type(node).startsWith("COMPARE_")) {
+            return;
+        }
+        List<JsonNode> sides = Nodes.list(node, "children");
+        for (int side = 0; side < sides.size(); side++) {
+            JsonNode cast = sides.get(side);
+            JsonNode constant = Nodes.child(cast, 0);
+            String text = Nodes.text(constant.path("value"), "value").strip();
+            // Only a cast that nobody wrote stands where its operand does.
+            boolean implicit = Nodes.type(cast).equals("OPERATOR_CAST")
+                    && cast.path("query_location").canConvertToLong()
+                    && cast.path("query_location").equals(constant.path("query_location"));
+            if (implicit && !text.isEmpty() && isCut(text, cast, Nodes.type(node), side)) {
+                throw new Refusal(Sql.literal(text) + " is compared as a " + Types.of(cast)
+                        + ", which cannot hold all of it; cast it to the type that is meant");
+            }
+        }
+    }
+
+    private static boolean isCut(String text, JsonNode cast, String comparison, int side) {
+        String id = Nodes.text(Types.declared(cast), "id");
+        if (id.equals("DATE")) {
+            // The time does not matter to day <= '2027-01-31 23:59:59'.
+            String harmless = side == 1 ? "LESSTHANOREQUALTO|GREATERTHAN" : "GREATERTHANOREQUALTO|LESSTHAN";
+            return TIME_OF_DAY.matcher(text).find() && !comparison.matches("COMPARE_(" + harmless + ")");
+        }
+        if (!id.matches("DECIMAL|U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
+                || !NUMBER.matcher(text).matches()) {
+            return false;
+        }
+        Type type = Types.of(cast);
+        return new BigDecimal(text).stripTrailingZeros().scale() > type.scale();
+    }
+}
