@@ -2,6 +2,7 @@ package reckon.parquet;
 
 import static jdk.incubator.vector.VectorOperators.AND;
 import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ULT;
@@ -29,17 +30,17 @@ final class SnappyMoves {
     /** With its lists, a stretch of this size fits the processor's first cache. */
     static final int STRETCH_BYTES = 64 * BLOCK_BYTES;
 
-    private static final VectorSpecies<Byte> BYTES =
-            ByteVector.SPECIES_PREFERRED.length() > BLOCK_BYTES ? ByteVector.SPECIES_512 : ByteVector.SPECIES_PREFERRED;
-    private static final VectorSpecies<Short> SHORTS = BYTES.withLanes(short.class);
-    private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
-    private static final int LANES = BYTES.length();
-    /** A tag has two bytes or more, so no more start in a vector of bytes. */
+    private static final VectorSpecies<Integer> INTS =
+            IntVector.SPECIES_PREFERRED.length() > 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
+    private static final VectorSpecies<Short> SHORTS = INTS.withLanes(short.class);
     private static final int TAGS = SHORTS.length();
-    /** A longer one has its length outside the tag, or can pass over a whole vector. */
-    private static final int LONGEST_LITERAL = Math.min(60, LANES - 1);
+    /** AVX2 takes six instructions to look up in 32 bytes, and one in 16. */
+    private static final VectorSpecies<Byte> BYTES = TAGS == 32 ? ByteVector.SPECIES_512 : ByteVector.SPECIES_128;
 
-    private static final int LONGEST_MOVE = Math.min(MOVE_BYTES, LONGEST_LITERAL);
+    private static final int LANES = BYTES.length();
+    /** A longer one has its length outside the tag. */
+    private static final int LONGEST_LITERAL = 60;
+
     private static final int MOST_TAGS = STRETCH_BYTES / 2 + BLOCK_BYTES;
     /** Moves are worked out in pairs, so their lists have those of the even tags first, and the others from here on. */
     private static final int ODD = MOST_TAGS / 2;
@@ -115,6 +116,8 @@ final class SnappyMoves {
         VectorMask<Byte> four = lane.and((byte) 8).eq((byte) 8);
         VectorMask<Byte> eight = lane.and((byte) 16).eq((byte) 16);
         VectorMask<Byte> sixteen = lane.and((byte) 32).eq((byte) 32);
+        VectorMask<Byte> lastTag = lane.compare(GE, (byte) (LANES - 2));
+        ByteVector lanes = ByteVector.broadcast(BYTES, (byte) LANES);
         ByteVector entry = ByteVector.zero(BYTES);
         int found = 0;
         for (int base = 0; base < length; base += LANES) {
@@ -130,23 +133,28 @@ final class SnappyMoves {
             steps = steps.selectFrom(steps);
             at = at.blend(at.selectFrom(steps), four);
             steps = steps.selectFrom(steps);
-            if (TAGS > 8) {
+            if (LANES == BLOCK_BYTES) {
                 at = at.blend(at.selectFrom(steps), eight);
                 steps = steps.selectFrom(steps);
-            }
-            if (TAGS > 16) {
                 at = at.blend(at.selectFrom(steps), sixteen);
                 steps = steps.selectFrom(steps);
             }
             ByteVector last = entry.selectFrom(steps);
-            entry = last.selectFrom(next).and((byte) (LANES - 1));
             at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
             at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 1))
                     .blend(at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 2)), highByte)
                     .reinterpretAsShorts()
                     .intoArray(offsets, found);
             at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
-            found += (at.lt(last).trueCount() >> 1) + 1;
+            if (LANES > LONGEST_LITERAL) {
+                found += (at.lt(last).trueCount() >> 1) + 1;
+                entry = last.selectFrom(next).and((byte) (LANES - 1));
+            } else {
+                // A literal may pass over the whole vector.
+                VectorMask<Byte> entered = lanes.compare(GT, entry);
+                found += at.lt(last).or(lastTag).and(entered).trueCount() >> 1;
+                entry = entry.blend(last.selectFrom(next), entered).sub(lanes);
+            }
         }
         count = found;
         // What follows the last tag is planned too, as harmless literals.
@@ -183,7 +191,7 @@ final class SnappyMoves {
                     offset.and((short) 0xff).or(tag.lanewise(LSHL, 3).and((short) 0x700)), near);
             misfits[i / TAGS] = (int) distance.blend(length, literal)
                     .compare(ULT, length)
-                    .or(length.compare(GE, (short) (LONGEST_MOVE + 1)))
+                    .or(length.compare(GE, (short) (MOVE_BYTES + 1)))
                     .or(kind.eq((short) 3))
                     .toLong();
 
