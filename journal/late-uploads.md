@@ -28,7 +28,7 @@ with one set**, which is one of up to 16 drives. The name chooses the set, so wi
 | The leader, when few uploads end | Uploads that share a store end in waves, with a lull between. |
 | The leader, once all would be in at the best mean rate so far | **Chosen.** That rate is one that the store has kept up. |
 
-The first three were rejected by reasoning. The leader only gives leave, to a quarter of the workers at most. The worker repeats an upload that has sent less than 4 MB, or has had no answer, for half a second.
+The first three were rejected by reasoning. The leader only gives leave, for one repeat at a time and to a quarter of the workers at most. Uploads that end earn further leave, so a store that stands still gets few repeats. The worker repeats an upload that has sent less than 4 MB, or has had no answer, for half a second.
 
 **The first version** (`6fd4ea4`) also gave leave whenever four or fewer were storing. In a small cluster on a slow link that would have tripled the traffic. Now an
 attempt must be later than its stage's quickest, and a repeat is broken off if it trickles like the first.
@@ -43,7 +43,7 @@ attempt must be later than its stage's quickest, and a repeat is broken off if i
 Waste can land at any time, so a leader looks through a published run again after 30 s, 6 minutes, 72 minutes and so on. It also collects what lands in a retired run, which used to stay.
 
 The leader's reads, listings and conditional writes race too, after half a second or three times their usual time. Their callers already allowed for a write whose
-first try had worked. Deletions do not race.
+first try had worked. Deletions do not race. Their losers are left to end the try that they have begun.
 
 ## Measured
 
@@ -67,7 +67,19 @@ Bare uploads of 25 MB from each of 64 real workers, one file at a time, to six m
 The store's CPU was only 55% busy: its slowest machine sets the pace, and 60% of that machine's traffic is its share as a gateway. Every upload of 1 MB now probes four
 (`e948da3`). A probe that only connects did as well in one trial, but it would not see a paused process, nor pass a proxy. Eight files were no better than three, so files are not split.
 
-## What is left
+## A paused machine of a store with two sets
 
-A worker stores one file a slot at a time, and the rate counts only once half of a stage is in. With two sets, a paused machine holds up more than half of the files, so
-those get a new name only at each time-out.
+The same night, on eight store processes in two sets of four, one of them stopped for 60 s during the run. One run each:
+
+| | Files stored | Published after |
+|---|---|---|
+| At most two repeats, and a rate only from half of a stage (`ec181f1`) | Not recorded | 62 s |
+| Repeats go on while they get through, and a rate from a quarter (`d87978c`) | After 5 s | 165 s |
+| The same, and the losers of the leader's requests are not cut off | Not recorded | 62 s |
+
+**The uploads get past the pause, and the run does not.** The leader's listings need every set, and its records have fixed names. With sets of four, such requests
+hung for about 29 s, so the leader handed over, and so did its successors.
+
+**The 165 s are not explained.** The third leader waited for exactly two minutes, while trivial requests were answered. That looks like a lock left behind on the name of its
+logbook entry, until MinIO let it expire. But bare conditional writes during a pause left no such lock, whether they raced or not, and whether or not their losers were cut off.
+Leaving the losers alone is a precaution.

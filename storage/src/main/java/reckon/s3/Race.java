@@ -3,6 +3,7 @@ package reckon.s3;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -27,6 +28,7 @@ final class Race {
 
     private final long patienceNanos;
     private final BooleanSupplier takeLeave;
+    private final boolean interrupts;
     private final Set<Thread> underWay = ConcurrentHashMap.newKeySet();
     private final Set<Thread> waitingForStore = ConcurrentHashMap.newKeySet();
     private volatile long headwayNanos = System.nanoTime();
@@ -37,14 +39,22 @@ final class Race {
      * @param takeLeave each true answer allows one repeat
      */
     Race(long patienceNanos, BooleanSupplier takeLeave) {
+        this(patienceNanos, takeLeave, true);
+    }
+
+    private Race(long patienceNanos, BooleanSupplier takeLeave, boolean interrupts) {
+        this.interrupts = interrupts;
         this.patienceNanos = patienceNanos;
         this.takeLeave = takeLeave;
     }
 
-    /** One that needs nobody's leave, and so repeats only a few times. */
+    /**
+     * For copies that share an object's name. They need nobody's leave, and so are few. A loser may end the try that it has
+     * begun, since a store may keep the name locked for a request that is cut off.
+     */
     static Race unasked(long patienceNanos) {
         AtomicInteger left = new AtomicInteger(MOST_REPEATS);
-        return new Race(patienceNanos, () -> left.getAndDecrement() > 0);
+        return new Race(patienceNanos, () -> left.getAndDecrement() > 0, false);
     }
 
     void madeHeadway() {
@@ -57,6 +67,9 @@ final class Race {
 
     /** Called by a copy around each of its tries. One that is backing off from an error is not late. */
     void setWaitingForStore(boolean waiting) {
+        if (waiting && !underWay.contains(Thread.currentThread())) {
+            throw new CancellationException("the race is over");
+        }
         madeHeadway();
         var _ = waiting ? waitingForStore.add(Thread.currentThread()) : waitingForStore.remove(Thread.currentThread());
     }
@@ -113,7 +126,9 @@ final class Race {
 
     private void breakOff(Thread copy) {
         underWay.remove(copy);
-        copy.interrupt();
+        if (interrupts) {
+            copy.interrupt();
+        }
     }
 
     /** On a virtual thread, since interrupting one closes the socket that it waits for. */

@@ -1,9 +1,12 @@
 package reckon.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +55,24 @@ class RaceTest {
                 repeats);
         assertThat(winner).isZero();
         assertThat(begun).containsExactly(0, 1);
+    }
+
+    @Test
+    void loserThatSharesItsNameEndsItsTryAndBeginsNoOther() throws Exception {
+        Race race = Race.unasked(PATIENCE_NANOS);
+        CompletableFuture<Integer> winner = new CompletableFuture<>();
+        CompletableFuture<Throwable> nextTry = new CompletableFuture<>();
+        winner.complete(race.run(
+                copy -> {
+                    waitForStore(race, copy, () -> copy > 0 || winner.isDone());
+                    if (copy == 0) {
+                        nextTry.complete(catchThrowable(() -> race.setWaitingForStore(true)));
+                    }
+                    return copy;
+                },
+                repeats));
+        assertThat(nextTry.get()).isInstanceOf(CancellationException.class);
+        assertThat(brokenOff).isEmpty();
     }
 
     @Test
