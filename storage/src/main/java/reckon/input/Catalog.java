@@ -38,7 +38,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SurveyRequest, SortedMap<String, Survey>> surveyed = new HashMap<>();
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
-    private final Map<SourceSpec, Map<String, String>> numbersAsText = new HashMap<>();
+    private final Map<SourceSpec, Map<String, TextOrders.Reason>> numbersAsText = new HashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
@@ -176,15 +176,18 @@ public final class Catalog implements AutoCloseable {
         List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
-        Map<String, String> misleading = HivePartitions.numbersAsText(files, partitions, options);
+        Map<String, TextOrders.Reason> misleading = new HashMap<>();
+        HivePartitions.numbersAsText(files, partitions, options)
+                .forEach((key, sentence) -> misleading.put(key, new TextOrders.Reason(sentence, false)));
         numbersAsText.put(spec, misleading);
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
             CsvAdmission admission = new CsvAdmission(files, fields, options);
             csv.put(spec, admission);
             admission.reasonsForText().forEach((column, reason) -> {
-                if (reason.content() == TextReason.Content.VALUES) {
-                    misleading.put(column, reason.sentence(column) + CsvHints.ADVICE);
+                boolean respelt = reason.content() == TextReason.Content.OTHER_SPELLING;
+                if (respelt || reason.content() == TextReason.Content.VALUES) {
+                    misleading.put(column, new TextOrders.Reason(reason.sentence(column) + CsvHints.ADVICE, respelt));
                 }
             });
             CsvHints.keep(admission, dialect);

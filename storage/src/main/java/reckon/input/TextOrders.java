@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reckon.input.csv.TextReason;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -16,22 +19,30 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
+import reckon.plan.WindowCall;
 
 /**
- * Refuses a pipeline that orders numbers or dates which were detected as text, where 9 is more than 10. Whatever else takes them
- * for numbers fails to bind, and a pipeline that casts them itself is right.
+ * Refuses a pipeline that orders numbers or dates which were detected as text, where 9 is more than 10, or looks for
+ * 2027-01-04 among texts such as 04.01.27. Whatever else takes them for values fails to bind, and a pipeline that casts
+ * them itself is right.
  */
 final class TextOrders {
     private static final Set<String> BY_FIRST_ARGUMENT = Set.of("min", "max", "median", "quantile", "quantile_disc");
-    private static final Set<String> PASSING_ON = Set.of("coalesce", "nullif", "trim", "ltrim", "rtrim", "replace");
+    private static final Pattern PASSING_ON = Pattern.compile(
+            "coalesce|nullif|[lr]?trim|replace|row|struct_pack|list_value"
+                    + "|list|array_agg|any_value|first|last|(first|last|nth)_value|lag|lead|mode|arg_?m(in|ax).*|m(in|ax)_by");
+    private static final Pattern SORTING = Pattern.compile("least|greatest|(list|array)_(reverse_)?sort");
 
-    private final Map<String, Map<Column, String>> byStep = new HashMap<>();
-    private final BiFunction<Integer, String, Optional<String>> reasons;
+    /** @param otherSpelling whether the texts are not written as SQL writes their values */
+    record Reason(String sentence, boolean otherSpelling) {}
+
+    private final Map<String, Map<Column, Reason>> byStep = new HashMap<>();
+    private final BiFunction<Integer, String, Optional<Reason>> reasons;
     /** The columns of the current step that hold such numbers, and what to say of them. */
-    private Map<Column, String> held = Map.of();
+    private Map<Column, Reason> held = Map.of();
 
     /** @param reasons by a source's index and a column's name, why it is text though it holds numbers */
-    TextOrders(BiFunction<Integer, String, Optional<String>> reasons) {
+    TextOrders(BiFunction<Integer, String, Optional<Reason>> reasons) {
         this.reasons = reasons;
     }
 
@@ -41,15 +52,29 @@ final class TextOrders {
             byStep.put(step.name(), held);
             for (Rel rel : step.body().operators().toList().reversed()) {
                 follow(rel);
-                ordered(rel).flatMap(this::reasonsOf).findFirst().ifPresent(reason -> {
-                    throw new ReckonException(
-                            ReckonException.Kind.USAGE,
-                            "The statement at line " + step.line()
-                                    + " would order numbers or dates as text, where 9 is more than" + " 10. " + reason
-                                    + " If text is meant, declare it as VARCHAR.");
-                });
+                refuse(
+                        ordered(rel).flatMap(this::reasonsOf),
+                        step,
+                        "order numbers or dates as text, where 9 is more than 10");
+                refuse(
+                        formulas(rel)
+                                .filter(TextOrders::looksForAValue)
+                                .flatMap(test -> test.operands().stream())
+                                .flatMap(this::reasonsOf)
+                                .filter(Reason::otherSpelling),
+                        step,
+                        "compare a value with texts that spell it in another way");
             }
         }
+    }
+
+    private static void refuse(Stream<Reason> reasons, Pipeline.Step step, String what) {
+        reasons.findFirst().ifPresent(reason -> {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "The statement at line " + step.line() + " would " + what + ". " + reason.sentence
+                            + " If text is meant, declare it as VARCHAR.");
+        });
     }
 
     private void follow(Rel rel) {
@@ -58,9 +83,9 @@ final class TextOrders {
                     .forEach(column ->
                             reasons.apply(scan.source(), column.name()).ifPresent(reason -> held.put(column, reason)));
         } else if (rel instanceof Rel.Read read) {
-            Map<Column, String> earlier = byStep.getOrDefault(read.step(), Map.of());
+            Map<Column, Reason> earlier = byStep.getOrDefault(read.step(), Map.of());
             for (int i = 0; i < read.columns().size(); i++) {
-                String reason = earlier.get(read.origins().get(i));
+                Reason reason = earlier.get(read.origins().get(i));
                 if (reason != null) {
                     held.put(read.columns().get(i), reason);
                 }
@@ -70,6 +95,14 @@ final class TextOrders {
         } else if (rel instanceof Rel.Project project) {
             follow(project.assignments());
         }
+        calls(rel)
+                .forEach(call -> follow(List.of(new Assignment(
+                        call.result(),
+                        new Expr.Call(
+                                call.function(),
+                                call.arguments().stream().limit(1).toList(),
+                                call.result().type(),
+                                false)))));
     }
 
     private void follow(List<Assignment> assignments) {
@@ -77,27 +110,51 @@ final class TextOrders {
                 each -> reasonsOf(each.value()).findFirst().ifPresent(reason -> held.put(each.column(), reason)));
     }
 
-    private Stream<String> reasonsOf(Expr value) {
+    private Stream<Reason> reasonsOf(Expr value) {
         if (value instanceof Expr.Ref ref) {
             return Stream.ofNullable(held.get(ref.column()));
         }
-        List<Expr> passed =
-                value instanceof Expr.Call call && !PASSING_ON.contains(call.function()) ? List.of() : value.operands();
-        return value.type().equals(Type.VARCHAR) ? passed.stream().flatMap(this::reasonsOf) : Stream.empty();
+        List<Expr> passed = value instanceof Expr.Call call
+                        && !PASSING_ON.matcher(call.function()).matches()
+                ? List.of()
+                : value.operands();
+        return value.type().sql().contains("VARCHAR") ? passed.stream().flatMap(this::reasonsOf) : Stream.empty();
     }
 
     private static Stream<Expr> ordered(Rel rel) {
+        List<SortKey> order = switch (rel) {
+            case Rel.Limit limit -> limit.orderBy();
+            case Rel.Dedup dedup -> dedup.orderBy();
+            case Rel.Window window -> window.orderBy();
+            default -> List.of();
+        };
+        return Stream.of(
+                        keys(order),
+                        calls(rel).flatMap(TextOrders::ordered),
+                        formulas(rel).filter(TextOrders::orders).flatMap(formula -> formula.operands().stream()))
+                .flatMap(values -> values);
+    }
+
+    private static Stream<AggregateCall> calls(Rel rel) {
         return switch (rel) {
-            case Rel.Limit limit -> keys(limit.orderBy());
-            case Rel.Dedup dedup -> keys(dedup.orderBy());
-            case Rel.Window window ->
-                Stream.concat(keys(window.orderBy()), window.calls().stream().flatMap(call -> ordered(call.call())));
-            case Rel.Aggregate aggregate -> aggregate.calls().stream().flatMap(TextOrders::ordered);
-            case Rel.Project project -> project.assignments().stream().flatMap(each -> compared(each.value()));
-            case Rel.Filter filter -> compared(filter.predicate());
-            case Rel.Join join -> compared(join.condition());
+            case Rel.Window window -> window.calls().stream().map(WindowCall::call);
+            case Rel.Aggregate aggregate -> aggregate.calls().stream();
             default -> Stream.empty();
         };
+    }
+
+    /** With all their parts. */
+    private static Stream<Expr> formulas(Rel rel) {
+        return switch (rel) {
+            case Rel.Project project -> project.assignments().stream().flatMap(each -> parts(each.value()));
+            case Rel.Filter filter -> parts(filter.predicate());
+            case Rel.Join join -> parts(join.condition());
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<Expr> parts(Expr expr) {
+        return Stream.concat(Stream.of(expr), expr.operands().stream().flatMap(TextOrders::parts));
     }
 
     private static Stream<Expr> ordered(AggregateCall call) {
@@ -107,12 +164,23 @@ final class TextOrders {
         return Stream.concat(arguments, keys(call.orderBy()));
     }
 
-    private static Stream<Expr> compared(Expr expr) {
-        boolean orders = expr instanceof Expr.Compare compare
+    private static boolean orders(Expr expr) {
+        return expr instanceof Expr.Compare compare
                 ? compare.comparison().sql().matches("[<>]=?")
-                : expr instanceof Expr.Call call && call.function().matches("least|greatest");
+                : expr instanceof Expr.Call call
+                        && (SORTING.matcher(call.function()).matches()
+                                || (call.function().matches("(list|array)_aggr(egate)?")
+                                        && hasText(call, BY_FIRST_ARGUMENT::contains)));
+    }
+
+    private static boolean looksForAValue(Expr expr) {
+        return (expr instanceof Expr.Compare || expr instanceof Expr.In) && hasText(expr, TextReason.AS_IN_SQL);
+    }
+
+    private static boolean hasText(Expr expr, Predicate<String> test) {
         return expr.operands().stream()
-                .flatMap(operand -> Stream.concat(orders ? Stream.of(operand) : Stream.empty(), compared(operand)));
+                .anyMatch(operand ->
+                        operand instanceof Expr.Literal(Type _, String text) && text != null && test.test(text));
     }
 
     private static Stream<Expr> keys(List<SortKey> order) {

@@ -28,9 +28,12 @@ public final class ColumnTypes {
     private static final Pattern AMOUNT = Pattern.compile(
             "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?(\\h?[-)%\\p{Sc}]|\\h\\p{L}{1,4})?");
 
-    /** One that needs a format: 04.01.27, 04-Jan-27 or Jan 4, 2027. */
+    /** A day, month or time that needs a format: 04.01.27, Jan 4, 2027, Jan-27, 12/2026, 25:10, or one with a zone. */
     private static final Pattern DATE = Pattern.compile(
-            "([0-3]?\\d[-./ ]+([0-3]?\\d|\\p{L}{3,9})[-./ ]+\\d\\d|\\p{L}{3,9}\\.? [0-3]?\\d,? \\d\\d)(\\d\\d)?([ T,]+\\d\\d?[:.].*)?");
+            ("(?i)([0-3]?\\d[-./ ]+([0-3]?\\d|\\p{L}{3,9})[-./ ]+YEAR|(\\p{L}{3},? )?MONTH [0-3]?\\d,?( YEAR)?|\\d{4}-\\d\\d-\\d\\d)"
+                            + "([ T,]+\\d\\d?[:.].*)?|MONTH[- ]YEAR|[01]?\\d[./]20\\d\\d|\\d+(:[0-5]\\d){1,2}")
+                    .replace("YEAR", "(19|20)?\\d\\d")
+                    .replace("MONTH", "(jan|feb|m[aä]r|apr|ma[iy]|ju[nl]|aug|sep|o[ck]t|nov|de[cz])\\p{L}{0,6}\\.?"));
 
     /** Among fewer numbers, a text such as 12a shows that they are codes too. */
     private static final int VALUES_FOR_AN_ODD_ONE = 10;
@@ -107,12 +110,14 @@ public final class ColumnTypes {
         int words = 0;
         int amounts = 0;
         int values = 0;
+        int respelt = 0;
         int odd = 0;
         for (String text : new HashSet<>(texts)) {
-            if (WORD.matcher(text).matches()) {
+            if (WORD.matcher(text).matches() && !text.matches("(?i)true|false")) {
                 words++;
             } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
                 values++;
+                respelt += TextReason.AS_IN_SQL.test(text) ? 0 : 1;
             } else if (AMOUNT.matcher(text).matches() || DATE.matcher(text).matches()) {
                 amounts++;
             } else if (detection.isValue(text)) {
@@ -124,7 +129,9 @@ public final class ColumnTypes {
         if (words + amounts + odd == 0 || odd * VALUES_FOR_AN_ODD_ONE > values + amounts) {
             return Content.CODES;
         }
-        return words > values + amounts ? Content.WORDS : Content.VALUES;
+        return words > values + amounts
+                ? Content.WORDS
+                : respelt + amounts > 0 ? Content.OTHER_SPELLING : Content.VALUES;
     }
 
     private String place(String text, int position) {

@@ -1,5 +1,7 @@
 package reckon.input.csv;
 
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import reckon.sql.Sql;
 
 /**
@@ -8,9 +10,15 @@ import reckon.sql.Sql;
  * @param fact such as {@code a.csv: line 3 has 'n/a'}
  */
 public record TextReason(Content content, String fact) {
+    public static final Predicate<String> AS_IN_SQL = Pattern.compile(
+                    "-?\\d+(\\.\\d+)?|\\d{4}-\\d\\d-\\d\\d([ T][\\d:.]+)?|true|false")
+            .asMatchPredicate();
+
     /** From the likeliest to be meant as another type. */
     public enum Content {
-        /** Numbers or times, but for a few words such as {@code n/a}, or in another spelling such as {@code 12,50}. */
+        /** Numbers or times in a spelling such as {@code 12,50} or {@code 04.01.27}. */
+        OTHER_SPELLING,
+        /** Numbers or times, but for a few words such as {@code n/a}. */
         VALUES,
         NOTHING,
         CODES,
