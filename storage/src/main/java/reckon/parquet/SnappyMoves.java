@@ -1,5 +1,7 @@
 package reckon.parquet;
 
+import static jdk.incubator.vector.ByteVector.SPECIES_128;
+import static jdk.incubator.vector.ByteVector.SPECIES_512;
 import static jdk.incubator.vector.VectorOperators.AND;
 import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.GT;
@@ -34,10 +36,6 @@ final class SnappyMoves {
             IntVector.SPECIES_PREFERRED.length() > 16 ? IntVector.SPECIES_512 : IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Short> SHORTS = INTS.withLanes(short.class);
     private static final int TAGS = SHORTS.length();
-    /** AVX2 takes six instructions to look up in 32 bytes, and one in 16. */
-    private static final VectorSpecies<Byte> BYTES = TAGS == 32 ? ByteVector.SPECIES_512 : ByteVector.SPECIES_128;
-
-    private static final int LANES = BYTES.length();
     /** A longer one has its length outside the tag. */
     private static final int LONGEST_LITERAL = 60;
 
@@ -76,7 +74,13 @@ final class SnappyMoves {
     boolean list(byte[] input, int start, int length, byte[] output, int outputStart, int written, int outputEnd) {
         // The stretch is copied to the end of the output's array, so that a literal is a move as a copy is.
         int literals = output.length - length - 2 * BLOCK_BYTES;
-        find(input, start, length);
+        if (2 * TAGS == BLOCK_BYTES) {
+            findByBlocks(input, start, length);
+        } else {
+            findBySixteens(input, start, length);
+        }
+        // What follows the last tag is planned too, as harmless literals.
+        ShortVector.zero(SHORTS).intoArray(tags, count);
         if (!plan(outputStart, written, literals + 1) || target(count) > Math.min(outputEnd, literals - MOVE_BYTES)) {
             return false;
         }
@@ -101,64 +105,92 @@ final class SnappyMoves {
     }
 
     /**
-     * Each byte is taken for a tag and points at the next, or at itself if that lies beyond the vector. Looking
+     * Each byte is taken for a tag and points at the next, while places beyond the vector point at themselves. Looking
      * that table up in itself doubles its steps, and the nth tag is reached by the steps that make up n.
      */
-    private void find(byte[] input, int start, int length) {
+    private void findByBlocks(byte[] input, int start, int length) {
         short[] tags = this.tags;
         short[] offsets = this.offsets;
         short[] places = this.places;
-        ByteVector lane = ByteVector.zero(BYTES).addIndex(1);
+        ByteVector lane = ByteVector.zero(SPECIES_512).addIndex(1);
         ByteVector following = lane.add((byte) 1);
-        VectorMask<Byte> highByte = lane.and((byte) 1).eq((byte) 1);
+        ByteVector beyond = lane.add((byte) BLOCK_BYTES);
+        ByteVector byteOfOffset = lane.and((byte) 1).add((byte) 1);
         VectorMask<Byte> one = lane.and((byte) 2).eq((byte) 2);
         VectorMask<Byte> two = lane.and((byte) 4).eq((byte) 4);
         VectorMask<Byte> four = lane.and((byte) 8).eq((byte) 8);
         VectorMask<Byte> eight = lane.and((byte) 16).eq((byte) 16);
         VectorMask<Byte> sixteen = lane.and((byte) 32).eq((byte) 32);
-        VectorMask<Byte> lastTag = lane.compare(GE, (byte) (LANES - 2));
-        ByteVector lanes = ByteVector.broadcast(BYTES, (byte) LANES);
-        ByteVector entry = ByteVector.zero(BYTES);
+        ByteVector entry = ByteVector.zero(SPECIES_512);
         int found = 0;
-        for (int base = 0; base < length; base += LANES) {
-            ByteVector bytes = ByteVector.fromArray(BYTES, input, start + base);
+        for (int base = 0; base < length; base += BLOCK_BYTES) {
+            ByteVector bytes = ByteVector.fromArray(SPECIES_512, input, start + base);
+            ByteVector after = ByteVector.fromArray(SPECIES_512, input, start + base + BLOCK_BYTES);
+            ByteVector kind = bytes.and((byte) 3);
+            ByteVector size =
+                    bytes.reinterpretAsInts().lanewise(LSHR, 2).and(0x3f3f3f3f).reinterpretAsBytes();
+            ByteVector steps = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
+            ByteVector at = entry.blend(entry.selectFrom(steps), one);
+            steps = steps.selectFrom(steps, beyond);
+            at = at.blend(at.selectFrom(steps, beyond), two);
+            steps = steps.selectFrom(steps, beyond);
+            at = at.blend(at.selectFrom(steps, beyond), four);
+            steps = steps.selectFrom(steps, beyond);
+            at = at.blend(at.selectFrom(steps, beyond), eight);
+            steps = steps.selectFrom(steps, beyond);
+            at = at.blend(at.selectFrom(steps, beyond), sixteen);
+            entry = entry.selectFrom(steps.selectFrom(steps, beyond)).and((byte) (BLOCK_BYTES - 1));
+            at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
+            at.add(byteOfOffset).selectFrom(bytes, after).reinterpretAsShorts().intoArray(offsets, found);
+            at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
+            found += at.lt((byte) BLOCK_BYTES).trueCount() >> 1;
+        }
+        count = found;
+        places[found] = (short) (length + entry.lane(0));
+    }
+
+    /**
+     * The same for processors that look up quickly only in one vector of 16 bytes. So the last tag in a vector points
+     * at itself, and a literal may pass over whole vectors.
+     */
+    private void findBySixteens(byte[] input, int start, int length) {
+        short[] tags = this.tags;
+        short[] offsets = this.offsets;
+        short[] places = this.places;
+        ByteVector lane = ByteVector.zero(SPECIES_128).addIndex(1);
+        ByteVector following = lane.add((byte) 1);
+        ByteVector lanes = ByteVector.broadcast(SPECIES_128, (byte) 16);
+        VectorMask<Byte> highByte = lane.and((byte) 1).eq((byte) 1);
+        VectorMask<Byte> one = lane.and((byte) 2).eq((byte) 2);
+        VectorMask<Byte> two = lane.and((byte) 4).eq((byte) 4);
+        VectorMask<Byte> four = lane.and((byte) 8).eq((byte) 8);
+        VectorMask<Byte> lastTag = lane.compare(GE, (byte) 14);
+        ByteVector entry = ByteVector.zero(SPECIES_128);
+        int found = 0;
+        for (int base = 0; base < length; base += 16) {
+            ByteVector bytes = ByteVector.fromArray(SPECIES_128, input, start + base);
             ByteVector kind = bytes.and((byte) 3);
             ByteVector size =
                     bytes.reinterpretAsInts().lanewise(LSHR, 2).and(0x3f3f3f3f).reinterpretAsBytes();
             ByteVector next = kind.add(size.add((byte) 1), kind.eq((byte) 0)).add(following);
-            ByteVector steps = lane.blend(next, next.lt((byte) LANES));
+            ByteVector steps = lane.blend(next, next.lt(lanes));
             ByteVector at = entry.blend(entry.selectFrom(steps), one);
             steps = steps.selectFrom(steps);
             at = at.blend(at.selectFrom(steps), two);
             steps = steps.selectFrom(steps);
             at = at.blend(at.selectFrom(steps), four);
-            steps = steps.selectFrom(steps);
-            if (LANES == BLOCK_BYTES) {
-                at = at.blend(at.selectFrom(steps), eight);
-                steps = steps.selectFrom(steps);
-                at = at.blend(at.selectFrom(steps), sixteen);
-                steps = steps.selectFrom(steps);
-            }
-            ByteVector last = entry.selectFrom(steps);
+            ByteVector last = entry.selectFrom(steps.selectFrom(steps));
             at.selectFrom(bytes).reinterpretAsShorts().intoArray(tags, found);
-            at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 1))
-                    .blend(at.selectFrom(ByteVector.fromArray(BYTES, input, start + base + 2)), highByte)
+            at.selectFrom(ByteVector.fromArray(SPECIES_128, input, start + base + 1))
+                    .blend(at.selectFrom(ByteVector.fromArray(SPECIES_128, input, start + base + 2)), highByte)
                     .reinterpretAsShorts()
                     .intoArray(offsets, found);
             at.reinterpretAsShorts().and((short) 0xff).add((short) base).intoArray(places, found);
-            if (LANES > LONGEST_LITERAL) {
-                found += (at.lt(last).trueCount() >> 1) + 1;
-                entry = last.selectFrom(next).and((byte) (LANES - 1));
-            } else {
-                // A literal may pass over the whole vector.
-                VectorMask<Byte> entered = lanes.compare(GT, entry);
-                found += at.lt(last).or(lastTag).and(entered).trueCount() >> 1;
-                entry = entry.blend(last.selectFrom(next), entered).sub(lanes);
-            }
+            VectorMask<Byte> entered = lanes.compare(GT, entry);
+            found += at.lt(last).or(lastTag).and(entered).trueCount() >> 1;
+            entry = entry.blend(last.selectFrom(next), entered).sub(lanes);
         }
         count = found;
-        // What follows the last tag is planned too, as harmless literals.
-        ShortVector.zero(SHORTS).intoArray(tags, found);
         places[found] = (short) (length + entry.lane(0));
     }
 
@@ -255,6 +287,6 @@ final class SnappyMoves {
     }
 
     private static void move(byte[] output, int source, int target) {
-        ByteVector.fromArray(ByteVector.SPECIES_128, output, source).intoArray(output, target);
+        ByteVector.fromArray(SPECIES_128, output, source).intoArray(output, target);
     }
 }
