@@ -104,4 +104,4 @@ The gains include the 43 ns a row of packing the ids ([pages](pages.md)). The sc
 Up to two bytes, every night needs a second exchange to fetch the rest: one more wait for all workers, where the plan has none to spare, and
 producers would have to keep the ids. With four bytes a run could count on having no tie, and start again with whole ids if it
 met one. That gains 2% at most, and only for ids whose first bytes are random: ids with a common start, or a row that came
-twice, would make every night run twice. Verdict: no.
+twice, would make every night run twice. Verdict: no. [A trial](scan-task.md#a-tie-breakers-prefix-tried) later found much the same bounds.

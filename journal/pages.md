@@ -57,6 +57,12 @@ Now the strings of a page that use at most 16 different bytes are packed two to 
 between machines and loses a little on one, where a byte is cheap. The full night runs on many, so it stays. Other text
 shows a 17th letter within a few dozen bytes and pays nothing more. UUIDs as text have 17 letters and miss it.
 
+## Runs: yes
+
+A task's rows keep their order within a page, so a file's constant, such as `depot_id`, is a few runs. So is a column that nearly always has its usual value, such as `revision`.
+Numbers whose runs average 24 values or more are written as values and lengths; other columns show within their first 24 that they are not. In pages of 670 rows the
+first exchange fell from 30.53 to 29.57 bytes a row, and in pages of 270 from 30.85 to 30.02. Side by side, the scan task took 2.01 s with and without.
+
 ## Routing: no builder for each partition
 
 Builders for 4,000 partitions and 17 columns would be 68,000 growing arrays. The router instead keeps the batches as

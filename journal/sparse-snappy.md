@@ -81,7 +81,7 @@ in any lull. Racing as the worker starts (45f0b2e) was taken back: on a local cl
 outside its tasks, against 8 to 9 before. At first a busy
 worker also ran the trial, after 8 GiB. On real one-core workers that took over 2 CPU s from a run and lengthened its slowest scan, so it was removed.
 
-**Narrow vectors.** The same source is right with 16, 32 and 64 lanes. With AVX2 it tied with the scalar loops over the five pages (0.86 to
+**Narrow vectors.** The first source was right with 16, 32 and 64 lanes. Until [the second round](#a-second-round), with AVX2 it tied with the scalar loops over the five pages (0.86 to
 1.47 times their speed). Hence a race, rather than a rule about processors, and the scalar loops stay. No ARM or Intel machine was tried.
 
 ## The disk
@@ -124,4 +124,25 @@ Its tasks took 2.9 to 3.8 s in runs 2 to 9, and 2.0 to 2.7 s afterwards, while t
 Without vectors the scan took as long as before, or up to 5% longer. `-XX:-UseFPUForSpilling` took 8% off that, but nothing that we could see off a
 whole run, so it is not set.
 
-Not tried: sums in 16 bits, which by count would save a twentieth; and decoding straight from the read buffer.
+## A second round
+
+Microseconds for the five pages, the best of 60 or more, on a loaded core. Only figures of one row ran side by side. [scan-task](scan-task.md) has the whole task.
+
+| Variant | It | Against | |
+|---|---|---|---|
+| AVX-512: 32 tags to a vector in the plan, misfits as bits, stretches of 4 KiB (**kept**) | 2,209 | 2,308 before | Other runs showed 4 to 11% |
+| AVX-512: lookups in one vector, as narrow ones need (467c6c6) | 2,337 | 2,209 | So there are two ways to find tags, and one to plan and move |
+| AVX2: lookups in one vector of 32 bytes (467c6c6) | 3,899 | 5,403 in two vectors, and 5,413 scalar | |
+| AVX2: in one of 16 bytes (**kept**) | 3,584 | 4,254 in 32, and 5,549 scalar | One instruction a lookup, not six |
+| AVX2: four scalar walks from guessed starts, which soon meet the true tags | 4,895 | 3,936 | A throwaway |
+| No Vector API: those walks, then a loop that plans, or tables | 4,799, 5,547 | 5,344 scalar, and 1,996 with AVX-512 | Throwaways |
+
+The tests run whichever way to find tags suits the machine. `-XX:UseAVX=2` selects the other.
+
+**Compiling, again.** The optimizing compiler needs only 30 ms for a loop. The seconds went into running the library uncompiled, and into compiling its methods one by one. Early compiling
+had failed because a vector that is carried from round to round has no known type where it is the receiver of `add`, unless the library has been profiled. Such vectors are now arguments.
+The trial calls the loops on a page of 384 bytes, and the launcher lowers their thresholds and raises the library's:
+
+| Thresholds of ours, and of the library | 1, 1 | 0.02, 1 | 0.02, 10 | 0.005, 10 (**kept**) |
+|---|---|---|---|---|
+| The trial's CPU s | 3.2 | 1.5 | 0.64 | 0.55 |
