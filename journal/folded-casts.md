@@ -40,7 +40,7 @@ Probing and reading also found faults on columns:
 `id = '1.4'` and `day < '2027-01-04 10:00'` cast the text without being asked. In DuckDB's plan such a cast has the position of its operand, and a written one
 has its own, which is how `CutConstants` tells them apart. `day <= '2027-01-31 23:59:59'` is common and right, and stays.
 
-The guards of `strptime` and of `1.23457E+17` are written with the plan. They do not reach a list of formats, a call that DuckDB computes as it binds, a statement
+The guards of `strptime` and of `1.23457E+17` are written with the plan. They do not reach `%Z`, `AT TIME ZONE`, a call that DuckDB computes as it binds, a statement
 that runs whole, or `reckon reference`. A column of text that is compared with a number is still cast as DuckDB does, with rounding.
 
 ## Cost

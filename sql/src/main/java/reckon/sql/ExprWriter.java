@@ -108,11 +108,10 @@ record ExprWriter(int taskIndex) {
     }
 
     private String call(Expr.Call call) {
-        List<String> operands = new ArrayList<>(Lists.map(call.arguments(), argument -> operand(call, argument)));
-        if (TIME_PARSERS.contains(call.function())) {
-            operands.set(0, CastWriter.withCentury(call, operands.getFirst()));
-        }
-        String sql = function(call.function()) + "(" + String.join(", ", operands) + ")";
+        List<String> operands = Lists.map(call.arguments(), argument -> operand(call, argument));
+        String sql = TIME_PARSERS.contains(call.function())
+                ? CastWriter.withCentury(call, operands.getFirst(), operands.getLast())
+                : function(call.function()) + "(" + String.join(", ", operands) + ")";
         // DuckDB computes a repeated cast once and outside its guard, where it raises.
         return isGuard(call) ? shielded(call, sql) : sql;
     }

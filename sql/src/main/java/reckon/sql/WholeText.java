@@ -16,7 +16,8 @@ enum WholeText {
     TIMETZ("({date}[T\\s]+)?{time}({utc}|{offset})?", "??:??:##+##"),
     TIMESTAMP("{word}|{date}([T\\s]+{time}{utc}?)?", "####-??-?????:??:##"),
     /** A short name stands for several zones: DuckDB takes BST for Bangladesh. */
-    TIMESTAMPTZ("{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT)|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?", "####-*#"),
+    TIMESTAMPTZ(
+            "{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT|[CEMW]ET)|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?", "####-*#"),
     INTERVAL("[^:]*({time})?", "??:??:##");
 
     /** For SQL that runs as the user wrote it, where the operand can be of any type. Every database has it. */
@@ -79,9 +80,7 @@ enum WholeText {
         return COMPLAINT + name() + "; use "
                 + (this == INTERVAL
                         ? ""
-                        : this == TIMESTAMPTZ
-                                ? "strptime, a zone such as Europe/London or "
-                                : "strptime, TIMESTAMPTZ or ")
+                        : this == TIMESTAMPTZ ? "a zone such as Europe/London or " : "strptime, TIMESTAMPTZ or ")
                 + "a part of it) ";
     }
 

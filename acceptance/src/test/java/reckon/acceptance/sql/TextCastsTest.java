@@ -113,6 +113,8 @@ class TextCastsTest {
             epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027/07/04 10:00:00 Japan         | 1
             year(strptime(s, '%d/%m/%Y'))                              | 04/01/0001                        | 1
             year(strptime(s, '%d/%m/%y'))                              | 04/01/27                          | 2027
+            s::BIGINT                                                  | 1.5E+10                           | 15000000000
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-01-04 10:00:00 CET           | 9
             s::BIGINT                                                  | 1.5E+3                            | 1500
             second(moment + INTERVAL @ SECOND)                         | 1.5                               | 2
             minute(moment + INTERVAL @ HOUR + INTERVAL '1.5 hours')    | 2.0                               | 45
@@ -124,6 +126,14 @@ class TextCastsTest {
     void whatLosesNothingOrIsAskedForIsComputed(String value, String text, String result) {
         assertThat(rows(engine.check(pipeline("SELECT " + value + " FROM t", text), InProcess.OPTIONS)))
                 .containsExactly(result);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"04/01/27", "04/01/2027"})
+    void aListOfFormatsFindsTheCentury(String text) {
+        String formats = "['%d/%m/%Y', '%d/%m/%y']";
+        String query = "SELECT year(strptime(s, " + formats + ")), year(try_strptime(trim(s), " + formats + ")) FROM t";
+        assertThat(rows(engine.run(pipeline(query, text), InProcess.OPTIONS))).containsExactly("2027,2027");
     }
 
     @ParameterizedTest
