@@ -35,6 +35,8 @@ order ends with the raw bits of such columns.
 
 ## Dedup: rows stay where they arrived
 
+This table is now `BestRows`, and mostly gets [only the rows that may have rivals](after-the-scan.md#three-designs).
+
 The table holds 32 bits of the hash and the place of the key's best row, in one word. A row with a new key is neither
 compared nor copied, and the table grows without reading a row. Losers are flagged, and dropped once they outnumber the
 winners: 3 million rows of 1,000 keys stay under 4 MB. Sorting instead would cost about what the window costs, and would hold

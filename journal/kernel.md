@@ -149,5 +149,5 @@ a window frame over one hot key, 10 million rows in all, went from 579 to 556 MB
 
 ## Not done
 
-Aggregates in Java came later, with `journal/tpch.md`: DuckDB's were 3% of the settlement job and 9% of TPC-H. Selection vectors in place of copies after
-a filter or dedup: about 4% of the settlement job.
+Aggregates in Java came later, with `journal/tpch.md`: DuckDB's were 3% of the settlement job and 9% of TPC-H. Selections in place of copies, and
+more expressions in Java, are in [after-the-scan.md](after-the-scan.md).

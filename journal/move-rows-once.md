@@ -67,4 +67,4 @@ The bytes on the wire hardly changed at this size, 8.5 GB against 8.6: the estim
 ## Left
 
 The customers still go to every worker for the first join, before the rows have moved: 107 MB at 500 workers. Their index is now built while the
-scan runs, but on one core that only moves the cost. A form that is ready to probe was not built.
+scan runs, but on one core that only moves the cost. Its [later form](after-the-scan.md#three-designs) is smaller, and quicker to probe.
