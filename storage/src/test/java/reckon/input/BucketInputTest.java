@@ -28,6 +28,7 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.FaultyProxy;
+import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -60,6 +61,35 @@ class BucketInputTest extends InputFixture {
         assertFails(DATA, () -> scan(source, "i"), "d=2/b." + format, "changed");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void aScanOutlastsAnswersThatBreakOffOrNeverCome(String format) throws Exception {
+        for (int file = 0; file < 4; file++) {
+            upload(input.copy(
+                    "SELECT i, md5(i::VARCHAR) AS t FROM range(%d, %d) t(i)"
+                            .formatted(file * 40_000, (file + 1) * 40_000),
+                    file + "." + format));
+        }
+        Source source = pin(Input.spec("*." + format));
+        List<Fault> faults = List.of(
+                Fault.CUT_ANSWER,
+                Fault.NONE,
+                Fault.SILENCE,
+                Fault.THROTTLE,
+                Fault.NONE,
+                Fault.NONE,
+                Fault.NONE,
+                Fault.CUT_ANSWER,
+                Fault.SILENCE);
+        try (FaultyProxy proxy =
+                new FaultyProxy(LocalS3.shared().endpoint(), n -> n < faults.size() ? faults.get(n) : Fault.NONE)) {
+            // No time-out ends a silent request, so only a repeat can.
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofHours(1), proxy.endpoint()));
+            Input.assertSameRows(scan(source, "i", "t"), input.scan(input.pin(source.spec()), "i", "t"));
+            assertThat(proxy.faults).hasValue(5);
+        }
+    }
+
     @Test
     void aPublishedSourceIsReadWithoutAnyListing() throws Exception {
         S3Address data = new S3Address(root.bucket(), root.key() + ".data/run-1/lines");
@@ -70,7 +100,7 @@ class BucketInputTest extends InputFixture {
         published = List.of(new PublishedFile("monday", "monday/lines/part-00000.parquet", won));
         SourceSpec spec =
                 new SourceSpec(SourceSpec.Format.PARQUET, List.of("*/lines/*.parquet"), new TreeMap<>(), true);
-        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> FaultyProxy.Fault.NONE)) {
+        try (FaultyProxy proxy = new FaultyProxy(LocalS3.shared().endpoint(), _ -> Fault.NONE)) {
             s3 = new S3Store(LocalS3.shared().settings(Duration.ofSeconds(30), proxy.endpoint()));
             assertThat(scan(pin(spec))).containsExactly("7");
             assertThat(proxy.requestLines).isNotEmpty().allMatch(line -> line.contains("/won.parquet"));

@@ -24,10 +24,6 @@ final class Block {
         this.store = store;
     }
 
-    boolean isDropped() {
-        return dropped;
-    }
-
     void start() {
         if (!dropped) {
             var _ = started();
@@ -44,11 +40,12 @@ final class Block {
     }
 
     private Download fetch() throws InterruptedException {
-        window.requests.acquire();
+        int permits = (int) Math.ceilDiv(range.length(), Window.PERMIT_BYTES);
+        window.underWay.acquire(permits);
         try {
             return store.apply(range);
         } finally {
-            window.requests.release();
+            window.underWay.release(permits);
         }
     }
 

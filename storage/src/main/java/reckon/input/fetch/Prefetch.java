@@ -18,7 +18,8 @@ import reckon.s3.Download;
  * has room, and are dropped once the reader is past them. One that is needed does not wait for room.
  */
 public final class Prefetch implements AutoCloseable {
-    private record Lane(int step, List<Block> blocks, boolean streamed) {}
+    /** @param blocks by their starts */
+    private record Lane(int step, NavigableMap<Long, Block> blocks, boolean streamed) {}
 
     /** @param progress how much of its step is read when it is needed, from 0 to 1 */
     private record Turn(int step, double progress, Block block) {}
@@ -32,15 +33,17 @@ public final class Prefetch implements AutoCloseable {
     public Prefetch(List<List<ByteRange>> steps, long fileBytes, Window window, Function<ByteRange, Download> store) {
         this.window = window;
         List<Turn> turns = new ArrayList<>();
-        for (Requests.Run run : Requests.of(steps, fileBytes, window.bytes(), window.isEmpty())) {
-            List<Block> blocks = run.blocks().stream()
-                    .map(range -> new Block(range, window, store))
-                    .toList();
-            for (int i = 0; i < blocks.size(); i++) {
-                turns.add(new Turn(run.step(), run.streamed() ? (double) i / blocks.size() : 0, blocks.get(i)));
+        for (Requests.Run run : Requests.of(steps, fileBytes, window.bytes(), window.heldBytes())) {
+            Lane lane = new Lane(run.step(), new TreeMap<>(), run.streamed());
+            long start = run.blocks().getFirst().start();
+            double length = run.blocks().getLast().end() - start;
+            for (ByteRange range : run.blocks()) {
+                Block block = new Block(range, window, store);
+                lane.blocks().put(range.start(), block);
+                turns.add(new Turn(run.step(), run.streamed() ? (range.start() - start) / length : 0, block));
             }
-            byStep.add(new Lane(run.step(), blocks, run.streamed()));
-            byStart.put(blocks.getFirst().range.start(), byStep.getLast());
+            byStep.add(lane);
+            byStart.put(start, lane);
         }
         turns.sort(Comparator.comparingInt(Turn::step).thenComparingDouble(Turn::progress));
         turns.forEach(turn -> waiting.add(turn.block()));
@@ -57,48 +60,41 @@ public final class Prefetch implements AutoCloseable {
     public long read(long offset, ByteBuffer target) {
         // Each lane runs a little into the next, to which those bytes belong.
         Map.Entry<Long, Lane> nearest = byStart.floorEntry(offset);
-        if (nearest == null) {
+        Map.Entry<Long, Block> first =
+                nearest == null ? null : nearest.getValue().blocks().floorEntry(offset);
+        if (nearest == null || first == null || offset >= first.getValue().range.end()) {
             return offset;
         }
-        Lane lane = nearest.getValue();
-        List<Block> blocks = lane.blocks();
-        int index = indexOf(offset, blocks);
-        if (index < blocks.size()) {
-            pass(lane, index);
-        }
+        pass(nearest.getValue(), first.getKey());
         long at = offset;
-        for (; index < blocks.size() && !blocks.get(index).isDropped() && target.hasRemaining(); index++) {
-            at = blocks.get(index).read(at, target);
+        for (Block block = first.getValue();
+                block != null && target.hasRemaining();
+                block = nearest.getValue().blocks().get(at)) {
+            at = block.read(at, target);
         }
         return at;
     }
 
-    /** The first block that ends after the offset. They are of one size, to a byte. */
-    private static int indexOf(long offset, List<Block> blocks) {
-        ByteRange first = blocks.getFirst().range;
-        int index = (int) Math.min(blocks.size(), (offset - first.start()) / (first.length() + 1));
-        while (index < blocks.size() && blocks.get(index).range.end() <= offset) {
-            index++;
-        }
-        return index;
-    }
-
     /** The block before stays, since a filter's column is read twice. */
-    private void pass(Lane lane, int index) {
-        while (!byStep.isEmpty() && byStep.getFirst().step() < lane.step()) {
-            byStep.removeFirst().blocks().forEach(Block::drop);
+    private void pass(Lane lane, long blockStart) {
+        while (byStep.getFirst().step() < lane.step()) {
+            drop(byStep.removeFirst().blocks());
         }
-        for (int i = index - 2;
-                lane.streamed() && i >= 0 && !lane.blocks().get(i).isDropped();
-                i--) {
-            lane.blocks().get(i).drop();
+        Long before = lane.blocks().lowerKey(blockStart);
+        if (lane.streamed() && before != null) {
+            drop(lane.blocks().headMap(before));
         }
         window.fill();
     }
 
+    private static void drop(Map<Long, Block> blocks) {
+        blocks.values().forEach(Block::drop);
+        blocks.clear();
+    }
+
     @Override
     public void close() {
-        byStep.forEach(lane -> lane.blocks().forEach(Block::drop));
+        byStep.forEach(lane -> drop(lane.blocks()));
         window.remove(this);
     }
 }

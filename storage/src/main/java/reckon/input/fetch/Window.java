@@ -5,19 +5,24 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/**
- * The bytes that one scan has asked for and not yet passed, over all of its open files. One thread uses it. A store
- * answers after some 25 ms and sends 80 MB/s a connection, so 1 GB/s takes about 75 MB under way.
- */
+/** The bytes that one scan has asked for and not yet passed, over all of its open files. One thread uses it. */
 public final class Window {
-    private static final long MOST_BYTES = 96 << 20;
+    private static final long MOST_BYTES = 128 << 20;
     /** A quarter of what a worker leaves for batches in flight. The scans that are fetching share it evenly. */
     private static final long PROCESS_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-    private static final int MOST_REQUESTS = 32;
+    /**
+     * A store answers after some 25 ms and sends 80 MB/s a connection, so this brings what one core can decode. With more,
+     * a slower link delivers all blocks late and together, and is idle while they are decoded.
+     */
+    private static final int UNDER_WAY_BYTES = 64 << 20;
+
+    /** A smaller request counts as so much. */
+    static final int PERMIT_BYTES = 2 << 20;
+
     private static final AtomicInteger FETCHING = new AtomicInteger();
 
-    final Semaphore requests = new Semaphore(MOST_REQUESTS, true);
+    final Semaphore underWay = new Semaphore(UNDER_WAY_BYTES / PERMIT_BYTES, true);
 
     private final long mostBytes;
     private final List<Prefetch> files = new ArrayList<>();
@@ -32,11 +37,11 @@ public final class Window {
     }
 
     public long bytes() {
-        return Math.min(mostBytes, PROCESS_BYTES / Math.max(1, FETCHING.get() + (isEmpty() ? 1 : 0)));
+        return Math.min(mostBytes, PROCESS_BYTES / Math.max(1, FETCHING.get() + (heldBytes == 0 ? 1 : 0)));
     }
 
-    boolean isEmpty() {
-        return heldBytes == 0;
+    long heldBytes() {
+        return heldBytes;
     }
 
     void add(Prefetch file) {
