@@ -2,6 +2,9 @@ package reckon.input.csv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 
 /**
@@ -12,6 +15,7 @@ import reckon.parquet.RandomAccess;
  */
 final class Boundaries {
     private static final int BLOCK_BYTES = 256 << 10;
+    private static final int MOST_FORESEEN_BYTES = 2 << 20;
 
     private final RandomAccess file;
     private final Syntax syntax;
@@ -25,12 +29,26 @@ final class Boundaries {
         firstRecord = dialect.firstRecord();
     }
 
+    /** What {@link #startOf} will most likely read for these pieces. Without quotes, that is a longest line. */
+    List<ByteRange> searchedFor(int first, int second, int pieces) {
+        long bytes = Math.min(syntax.maxLineBytes(), MOST_FORESEEN_BYTES) + BLOCK_BYTES;
+        return IntStream.of(first, second)
+                .filter(piece -> piece != 0 && piece != pieces)
+                .mapToLong(piece -> roughStartOf(piece, pieces))
+                .mapToObj(start -> new ByteRange(start, start + bytes))
+                .toList();
+    }
+
+    private long roughStartOf(int piece, int pieces) {
+        return Math.max(firstRecord - 1, file.size() * piece / pieces);
+    }
+
     /** Where a piece starts. Piece number {@code pieces} starts at the file's end. */
     long startOf(int piece, int pieces) {
         if (piece == 0 || piece == pieces) {
             return piece == 0 ? 0 : file.size();
         }
-        long candidate = afterLineBreak(Math.max(firstRecord - 1, file.size() * piece / pieces));
+        long candidate = afterLineBreak(roughStartOf(piece, pieces));
         for (long quote = closingQuote(candidate); quote >= 0; quote = closingQuote(candidate)) {
             candidate = afterLineBreak(quote);
         }

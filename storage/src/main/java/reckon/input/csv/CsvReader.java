@@ -22,12 +22,14 @@ public final class CsvReader {
 
     private final PinnedFile pinned;
     private final CsvDialect dialect;
+    private final OpenFile stored;
     private final CsvFile file;
     private final Boundaries boundaries;
 
     public CsvReader(PinnedFile pinned, OpenFile stored, CsvDialect dialect) {
         this.pinned = pinned;
         this.dialect = dialect;
+        this.stored = stored;
         file = new CsvFile(
                 stored,
                 dialect.rules().encoding(),
@@ -36,6 +38,7 @@ public final class CsvReader {
     }
 
     public FileRows rows(Split split, List<StoredColumn> wanted, Queries queries) {
+        stored.foresee(List.of(boundaries.searchedFor(split.firstPiece(), split.endPiece(), pinned.pieces())));
         ByteRange range = new ByteRange(startOf(split.firstPiece()), startOf(split.endPiece()));
         return listsRejects()
                 ? new RejectRows(pinned.path(), file, range, dialect, wanted, queries)
