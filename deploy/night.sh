@@ -192,7 +192,7 @@ upload() {
   find "$input" -type f -printf '%P\tupload-file = "%p"\n' | transfer 2 >/dev/null
 }
 
-# As a scan does: 24 requests of 4 MiB at once.
+# 24 requests of 4 MiB at once, which is more than a scan has under way.
 bare_reads() {
   local began=$EPOCHREALTIME
   find "$input" -type f -printf '%P %s\n' |

@@ -30,10 +30,9 @@ final class Boundaries {
     }
 
     /** What {@link #startOf} will most likely read for these pieces. Without quotes, that is a longest line. */
-    List<ByteRange> searchedFor(int first, int second, int pieces) {
-        long bytes = Math.min(syntax.maxLineBytes(), MOST_FORESEEN_BYTES) + BLOCK_BYTES;
-        return IntStream.of(first, second)
-                .filter(piece -> piece != 0 && piece != pieces)
+    List<ByteRange> searchedFor(IntStream wanted, int pieces) {
+        int bytes = Math.min(syntax.maxLineBytes(), MOST_FORESEEN_BYTES) + BLOCK_BYTES;
+        return wanted.filter(piece -> piece != 0 && piece != pieces)
                 .mapToLong(piece -> roughStartOf(piece, pieces))
                 .mapToObj(start -> new ByteRange(start, start + bytes))
                 .toList();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import reckon.columns.Queries;
 import reckon.input.FileRows;
 import reckon.input.OpenFile;
@@ -38,7 +39,7 @@ public final class CsvReader {
     }
 
     public FileRows rows(Split split, List<StoredColumn> wanted, Queries queries) {
-        stored.foresee(List.of(boundaries.searchedFor(split.firstPiece(), split.endPiece(), pinned.pieces())));
+        foreseeStarts(split.firstPiece(), split.endPiece());
         ByteRange range = new ByteRange(startOf(split.firstPiece()), startOf(split.endPiece()));
         return listsRejects()
                 ? new RejectRows(pinned.path(), file, range, dialect, wanted, queries)
@@ -47,6 +48,10 @@ public final class CsvReader {
 
     private boolean listsRejects() {
         return dialect.rules().rejects() == CsvDialect.Rejects.LIST;
+    }
+
+    private void foreseeStarts(int... pieces) {
+        stored.foresee(List.of(boundaries.searchedFor(IntStream.of(pieces), pinned.pieces())));
     }
 
     private long startOf(int piece) {
@@ -63,6 +68,7 @@ public final class CsvReader {
         }
         double textBytes = pinned.bytes() * (file.isPlain() ? 1.2 : 10.0);
         int bytes = (int) Math.min(MAX_SAMPLE_BYTES, dialect.firstRecord() + 4096 + textBytes * rows / pinned.rows());
+        foreseeStarts(piece);
         long start = startOf(piece);
         HeadRecords records = new HeadRecords(file.head(start, bytes), dialect, start == 0 ? dialect.firstRecord() : 0);
         List<TextType> types = dialect.columns().stream()
