@@ -32,21 +32,11 @@ final class Block {
 
     private Future<Download> started() {
         if (answer == null) {
-            answer = new FutureTask<>(this::fetch);
+            answer = new FutureTask<>(() -> window.pace.send(range.length(), () -> store.apply(range)));
             window.hold(heldBytes());
             Thread.ofVirtual().name("input-block").start(answer);
         }
         return answer;
-    }
-
-    private Download fetch() throws InterruptedException {
-        int permits = (int) Math.ceilDiv(range.length(), Window.PERMIT_BYTES);
-        window.underWay.acquire(permits);
-        try {
-            return store.apply(range);
-        } finally {
-            window.underWay.release(permits);
-        }
     }
 
     private long heldBytes() {

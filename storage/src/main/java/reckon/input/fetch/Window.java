@@ -2,7 +2,6 @@ package reckon.input.fetch;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The bytes that one scan has asked for and not yet passed, over all of its open files. One thread uses it. */
@@ -11,18 +10,9 @@ public final class Window {
     /** A quarter of what a worker leaves for batches in flight. The scans that are fetching share it evenly. */
     private static final long PROCESS_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-    /**
-     * A store answers after some 25 ms and sends 80 MB/s a connection, so this brings what one core can decode. With more,
-     * a slower link delivers all blocks late and together, and is idle while they are decoded.
-     */
-    private static final int UNDER_WAY_BYTES = 64 << 20;
-
-    /** A smaller request counts as so much. */
-    static final int PERMIT_BYTES = 2 << 20;
-
     private static final AtomicInteger FETCHING = new AtomicInteger();
 
-    final Semaphore underWay = new Semaphore(UNDER_WAY_BYTES / PERMIT_BYTES, true);
+    final Pace pace = new Pace();
 
     private final long mostBytes;
     private final List<Prefetch> files = new ArrayList<>();
