@@ -139,3 +139,24 @@ real work arrives. Binding and planning the settlement job for 64 workers afterw
 |---|---|---|---|
 | The small pipeline, 4 times | 5.0, 5.1 | 0.63 (1.95), 0.67 (1.88) | 0.48 (1.42), 0.43 (1.44) |
 | **The long one, 12 times** | 19.7, 20.0 | 0.47 (1.44), 0.44 (1.30) | 0.42 (1.27), 0.40 (1.11) |
+
+## Doing less on a slow leader
+
+A real leader of two cores took 0.9 to 1.5 s for 64 workers. Its wall profile showed no waiting for the disk or for a core: the same code just ran
+2.5 times as slowly as here. Here, on two cores with 200 made-up machines and 6,000 files, the settlement job took 0.3 to 0.5 s.
+
+| Change | What it removes |
+|---|---|
+| Rankings are not bound twice | 90 of that leader's 250 ms of binding. Here, on a loaded machine, binding took 65 to 117 ms against 90 to 209. |
+| A run with `--again` is not compared with the files of runs that look the same | 140 to 510 ms on that leader. A real night never paid it. |
+| Row samples are merged with a falling limit, not sorted together | Up to the 40 ms of CPU that the sort took at that leader's commit. Not timed afterwards. |
+
+The test for unusual windows asked for a field that every window has, if only as null. Two attempts to exempt rankings by name did nothing, since a window
+has no name in DuckDB's plan, and only the next profile told. A test holds it now.
+
+**Losers.** Loading a source's samples with one `read_parquet` in place of eight gained nothing. The quick compiler alone made a large admission a
+quarter slower, so only small local clusters use it.
+
+**The aim of 0.3 s is missed.** With these changes, 200 real workers were admitted in 1.0 to 2.0 s: surveys 0.2 to 0.5, pinning up to 0.4, binding 0.2 to 0.4,
+planning 0.3 to 0.5. The profile is flat. Binding and half of planning are dozens of small DuckDB queries, mostly parsing and planning them.
+Binding on the first machines' answers was not built. It needs an answer for every source, and would expose the samples, which now hide behind it.

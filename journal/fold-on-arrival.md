@@ -44,3 +44,16 @@ is up to 0.9 s shorter, and the scan longer by as much or more. In all, the runs
 
 It stays because a worker with several slots, or one that waits for its disk or its network, has idle time to fold in, and input that arrives over hours needs it.
 Neither has been measured. On 200 workers the folds took 1.2 to 1.3 CPU s.
+
+## Folding only in free slots
+
+On 8 cores and 200 million events, folds beside the scan were suspected of the slowdown against 0.2.0. CPU seconds of four workers, in four later runs each:
+
+| | In folds | In GC | In all |
+|---|---|---|---|
+| Beside long scans too (kept) | 1.8 to 2.1 | 1.9 to 2.3 | 31.5 to 32.4 |
+| Only in free slots | 1.5 to 1.9 | 1.5 to 2.4 | 27.1 to 33.3 |
+| Never | 0 | 1.4 to 1.9 | 29.2 to 30.8 |
+
+Free slots come often enough that nearly as much is folded, so the difference is within the noise. On many machines only the scan is balanced by
+stealing, which makes it the cheapest time to do any work.

@@ -96,3 +96,51 @@ also had a trial of a vector decoder that could run beside the tasks. Two worker
 experiment says little about the compiler's work on the network's code.
 
 A worker with less than 500 MB of heap keeps the 16 rounds, since the planner and its databases would stay in its memory.
+
+## Winning back the fixed costs of 0.3.0
+
+On 8 cores and 200 million events, 0.3.0 took 6.3 s in a first run and 5.4 s later, against 5.7 and 4.5 for 0.2.0. Unless said otherwise, the
+figures here are from 8 cores of a busy Zen 5, with four workers of two slots, the variants in turn, and each cluster's last output checked.
+Wall times moved by a tenth with the neighbours, so most verdicts rest on the CPU seconds of single threads.
+
+| Change | By itself |
+|---|---|
+| The trials of vector code run as a worker starts, now that they take half a second | A cluster that was never idle had never used vectors. Snappy fell from about 10 CPU s a run to 3.4, with the new decoder. |
+| Coordinators of a local cluster of up to 16 workers use only the quick compiler | Their CPU in a first run fell from 7.4 and 7.9 s to 4.4 and 3.7, and later from 3.2 to 4.4 s to 2.4 to 3.1. |
+| The serial collector, and promotion at the first collection | On one core, 0.29 s a run became 0.15 (below). On 8 cores, 1.7 to 2.5 s became 1.5 to 2.0. |
+| The cache is recorded on the long made-up job | Outside tasks, folds and collections, workers took 10.9 and 12.2 s of a first run against 13.1 and 14.1, and 3.7 to 4.4 s of a second against 4.9 to 5.2. One first run of each is left out, for the cause in the next row. |
+| A large worker joins after the first steps of its warm-up | When touching the heaps was slow, those steps fell into the first run, and that figure was 21 to 26 s: in 3 of 14 starts before, and in none of more than 20 after. |
+| Less inlining again: 8 levels, and hot methods of up to 150 bytes | About a tenth off the same figure. On a quiet Zen 3, five of six runs were faster (below). |
+| The client's cache holds a TLS handshake | 0.59 s became 0.50 for a refused run over TLS. |
+| The client builds its codecs while it reads its options | 0.34 s became 0.30. The options' library is compiled for Java 5, so the cache cannot hold its 170 classes. |
+
+Collectors, as CPU seconds of a worker with one core and 3 GB, in its second and third run of 50 million events:
+
+| | |
+|---|---|
+| Parallel with two threads, promotion at the second collection (0.3.0) | 0.29, 0.29 |
+| Serial | 0.24, 0.21 |
+| Parallel with one thread, promotion at once | 0.24, 0.18 |
+| **Serial, promotion at once** | 0.14, 0.15 |
+| That with half the heap young, or with 64 MB | 0.21, 0.15; 0.36, 0.44 |
+| Serial with large survivor spaces, promotion as late as possible | 0.23, 0.26 |
+| G1, whose concurrent threads are not counted | 0.15, 0.14, with tasks up to a tenth slower |
+
+Heaps over 4 GiB keep the parallel collector for the sake of their pauses, which we did not measure.
+
+On a quiet Zen 3 with seed 52907, at `51c2bc6`, before Snappy was tuned for AVX2. Seconds, all outputs equal:
+
+| | First runs | Second runs |
+|---|---|---|
+| 0.2.0 | 7.30, 7.70, 7.44 | 6.00, 5.70, 6.21 |
+| That commit | 8.01, 7.31, 7.06 | 6.09, 5.99, 5.08 |
+| **With less inlining (kept)** | 7.90, 7.03, 6.40 | 5.83, 5.50, 5.16 |
+| That, and no optimizing of code that only starting uses | 7.73, 7.35, 7.22 | 6.14, 5.89, 5.19 |
+| With higher thresholds for loops | 7.33, 7.72, 6.44 | 6.06, 6.58, 5.55 |
+
+**Losers.** Without the cache's method profiles a first run took 2 to 4 CPU s more. Two compiler threads in place of four changed nothing.
+Playing three whole runs before joining took 4 CPU s off a first run, a tenth, but added 2.7 s to the start of a local cluster. Whoever starts one
+for a single run would lose, so only a benchmark would gain.
+
+**What is left.** A first run on a cluster that was never idle still has about 10 CPU s of compiling. After the whole warm-up, a worker among four compiles for
+0.5 s, with no peak in its log. One among 200 takes 1.5 s, and we have not seen its log.
