@@ -60,6 +60,11 @@ for file, unit, names in [("a", "s", ["kg", "KG"]), ("b", "us", ["KG", "kg"])]:
     columns = [pa.array([1 if file == "a" else 2]), pa.array([90], pa.duration(unit))]
     columns += [pa.array([7], pa.duration("ms")), pa.array([2]), pa.array([3])]
     table = pa.table(columns, ["id", "took", "waited", *names])
+    period = {
+        "ARROW:extension:name": "pandas.period",
+        "ARROW:extension:metadata": '{"freq": "M"}' if file == "a" else '{"freq": "D"}',
+    }
+    table = table.append_column(pa.field("period", pa.int64(), metadata=period), [[684]])
     pq.write_table(table, path(f"disagreeing/{file}"))
 
 spark = (

@@ -117,12 +117,15 @@ public final class Catalog implements AutoCloseable {
     }
 
     /**
-     * Refuses a pipeline that would take a column for something else than the files hold.
+     * Refuses a pipeline that would read a file twice, or take a column for something else than the files hold.
      *
      * @param read its sources, with only the fields that it reads
      */
     public synchronized void check(Pipeline pipeline, List<Source> read) {
         for (Source source : read) {
+            if (!source.spec().published()) {
+                Conflicts.refuseCopies(source.files());
+            }
             Conflicts.refuseColumns(
                     examples.getOrDefault(source.spec(), List.of()),
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
@@ -166,9 +169,6 @@ public final class Catalog implements AutoCloseable {
         if (files.isEmpty()) {
             return new Source(
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
-        }
-        if (!spec.published()) {
-            Conflicts.refuseCopies(files);
         }
         examples.put(
                 spec,

@@ -27,13 +27,10 @@ final class Conflicts {
     private Conflicts() {}
 
     /** Two depots may send equal files, so it takes a name that says so too. */
-    static void refuseCopies(List<AgreedFile> files) {
-        Map<String, List<PinnedFile>> alike = files.stream()
-                .map(AgreedFile::file)
-                .filter(file -> file.rows() > 0)
-                .collect(Collectors.groupingBy(PinnedFile::fingerprint));
-        for (AgreedFile agreed : files) {
-            PinnedFile file = agreed.file();
+    static void refuseCopies(List<PinnedFile> files) {
+        Map<String, List<PinnedFile>> alike =
+                files.stream().filter(file -> file.rows() > 0).collect(Collectors.groupingBy(PinnedFile::fingerprint));
+        for (PinnedFile file : files) {
             List<PinnedFile> equal = alike.getOrDefault(file.fingerprint(), List.of());
             String original = equal.size() > 1 ? COPY_MARK.matcher(file.path()).replaceAll("") : file.path();
             if (!original.equals(file.path())

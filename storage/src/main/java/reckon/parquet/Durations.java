@@ -7,6 +7,8 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +24,9 @@ public final class Durations {
     private static final String KEY = "\fARROW:schema\u0018";
 
     private static final List<String> UNITS = List.of("seconds", "milliseconds", "microseconds", "nanoseconds");
+
+    /** How pandas describes a period, which is also a bare number. */
+    private static final Pattern PERIOD = Pattern.compile("\\{\"freq\": \"([-\\w]+)\"}");
 
     /** A mark and a length. */
     private static final int BEFORE_MESSAGE_BYTES = 8;
@@ -62,6 +67,13 @@ public final class Durations {
     private Stream<String> unitsIn(Field field, int depth) {
         if (fieldsLeft-- < 0 || depth > SchemaParser.MAX_DEPTH) {
             throw new IllegalArgumentException("it has more fields than a file may have");
+        }
+        for (int i = 0; i < field.customMetadataLength(); i++) {
+            Matcher period =
+                    PERIOD.matcher(String.valueOf(field.customMetadata(i).value()));
+            if (period.matches()) {
+                return Stream.of("periods of " + period.group(1));
+            }
         }
         return field.typeType() == Type.Duration
                 ? Stream.of(UNITS.get(((Duration) field.type(new Duration())).unit()))

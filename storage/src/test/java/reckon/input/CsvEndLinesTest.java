@@ -34,6 +34,7 @@ class CsvEndLinesTest extends InputFixture {
                 "depot,who,kg/Kiel,A,10/Kiel,B,20/Kiel,,30/Ulm,C,5/Ulm,D,6/Ulm,,11/,,41~8~total",
                 "who,city,kg/a,Kiel,10/b,Ulm,20/c,Ulm,5/Total,,99~5~total",
                 "who/Acme/Beta//(2 rows affected)~5~count of rows",
+                "depot,who,kg/Kiel,A,10/Kiel,B,20/Kiel,NULL,30/Ulm,C,5/Ulm,D,6/Ulm,NULL,11/NULL,NULL,41~8~total",
                 "id,who/--,-----/S1,a~2~dashes",
                 "id,who/S1,a/=====,~3~dashes",
                 "id,kg,cost/,kg,EUR/S1,5,6/S2,7,8~2~units",

@@ -113,8 +113,8 @@ class FoldersTest extends InputFixture {
         input.write("n/a.csv", "id\n1\n");
         input.write("n/b.csv", "id\n1\n");
         input.write(copy, "id\n2\n");
-        assertThat(input.scan(input.pin("**/*.csv"))).hasSize(3);
+        Conflicts.refuseCopies(input.pin("**/*.csv").files());
         input.write(copy, "id\n1\n");
-        assertFails(DATA, () -> input.pin("**/*.csv"), copy + " is a copy of n/a.csv");
+        assertFails(DATA, () -> Conflicts.refuseCopies(input.pin("**/*.csv").files()), copy + " is a copy of n/a.csv");
     }
 }

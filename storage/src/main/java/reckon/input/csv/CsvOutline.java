@@ -6,6 +6,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -78,25 +79,40 @@ public record CsvOutline(CsvDialect dialect, long rows, int pieces) {
                 test -> IntStream.range(0, dialect.columns().size())
                         .anyMatch(position -> records.texts(position).anyMatch(test));
         String delimiter = dialect.syntax().delimiter();
-        boolean pointIsSure = options.namesPoint()
-                || (delimiter.equals(",") && !hasQuotedComma(head))
+        boolean commas = delimiter.equals(",");
+        if (options.namesPoint()) {
+            // The options hold for all files, and the delimiter of this one may belong to the other custom.
+            String thousands = options.spelling().thousands();
+            boolean foreign = options.delimiters().size() > 1
+                    && (commas
+                            ? thousands.equals(".") && !hasQuotedComma(head)
+                            : delimiter.equals(";") && thousands.equals(",") && !hasAny.test(DECIMAL_POINT));
+            return withSpellings(dialect, records, _ -> foreign ? PointDoubt.ALWAYS : PointDoubt.NONE);
+        }
+        boolean showsDelimiter =
+                dialect.columns().size() > 1 || records.texts(0).noneMatch(BELOW_THOUSAND);
+        boolean pointIsSure = (commas && showsDelimiter && !hasQuotedComma(head))
                 || hasAny.test(DECIMAL_POINT.and(text -> !PointDoubt.mayBeGrouped(text)));
         boolean hasCommas = !pointIsSure && hasAny.test(DECIMAL_COMMA);
-        List<CsvColumn> columns = new ArrayList<>();
-        for (CsvColumn column : dialect.columns()) {
-            int position = columns.size();
+        return withSpellings(dialect, records, position -> {
             // Weights in grams have three decimals throughout, and such a type says that they are expected.
             boolean expected = !delimiter.equals(";")
-                    || options.fixedType(column, position)
+                    || options.fixedType(dialect.columns().get(position), position)
                             .filter(type -> type.scale() >= 3)
                             .isPresent();
-            PointDoubt doubt = pointIsSure
+            return pointIsSure
                     ? PointDoubt.NONE
                     : expected && !hasCommas && records.texts(position).noneMatch(BELOW_THOUSAND)
                             ? PointDoubt.WITH_FEW_DECIMALS
                             : PointDoubt.ALWAYS;
-            DayOrder order = DayOrder.shownBy(records.texts(position).iterator());
-            columns.add(column.with(null, column.spelling().with(order, doubt)));
+        });
+    }
+
+    private static CsvDialect withSpellings(CsvDialect dialect, HeadRecords records, IntFunction<PointDoubt> doubts) {
+        List<CsvColumn> columns = new ArrayList<>();
+        for (CsvColumn column : dialect.columns()) {
+            DayOrder order = DayOrder.shownBy(records.texts(columns.size()).iterator());
+            columns.add(column.with(null, column.spelling().with(order, doubts.apply(columns.size()))));
         }
         return dialect.with(columns);
     }

@@ -157,11 +157,12 @@ final class EndLines {
         return words >= (fields.getFirst().matches("-*") ? 1 : 2);
     }
 
-    /** NULL is an empty text. */
+    /** NULL is an empty text, also as databases spell it. */
     static List<String> fieldsOf(Records records, int row, int columns) {
         return IntStream.range(0, columns)
                 .mapToObj(at ->
                         Objects.toString(records.field(row, at, false), "").strip())
+                .map(text -> text.equals("NULL") || text.equals("\\N") ? "" : text)
                 .toList();
     }
 }

@@ -10,7 +10,7 @@ public enum PointDoubt {
     WITH_FEW_DECIMALS,
     ALWAYS;
 
-    private static final Pattern GROUPED = Pattern.compile(" *[-+]?[1-9]\\d{0,2}\\.\\d{3} *");
+    private static final Pattern GROUPED = Pattern.compile(" *[-+]?[1-9]\\d{0,2}[.,]\\d{3} *");
 
     public static boolean mayBeGrouped(String text) {
         return GROUPED.matcher(text).matches();

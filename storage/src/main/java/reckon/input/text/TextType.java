@@ -91,6 +91,10 @@ public final class TextType {
                                     ? "Give its format, as in dateformat = '%d/%m/%Y'"
                                     : "Give its format, as in timestampformat = '%d/%m/%Y %H:%M'");
         }
+        if (spelling.doubt().holdsFor(type) && !spelling.thousands().isEmpty() && PointDoubt.mayBeGrouped(text)) {
+            return Optional.of(
+                    "Files with this one's delimiter mostly mark decimals so. Read it apart, or give delim if it means thousands");
+        }
         if (spelling.doubt().holdsFor(type) && PointDoubt.mayBeGrouped(text)) {
             return Optional.of(
                     "Its point can mark thousands or decimals. Give thousands = '.' and decimal_separator = ',',"
