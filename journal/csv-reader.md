@@ -84,11 +84,11 @@ The figure that stood here for 0.3.0, 3,824, was not that of the release. These 
 
 | Lines | 0.2.0 | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| Finding the header and dialect, and the survey | 979 | 956 | 1,073 |
-| Text to values, and detecting types | 246 | 927 | 1,069 |
-| Splitting, encodings, options, rejects | 843 | 1,810 | 2,186 |
-| Refusing what is well-formed and yet wrong, and hints | in those | 570 | 1,027 |
-| All | 2,068 | 4,263 | 5,355 |
+| Finding the header and dialect, and the survey | 979 | 956 | 1,089 |
+| Text to values, and detecting types | 246 | 927 | 1,073 |
+| Splitting, encodings, options, rejects | 843 | 1,810 | 2,212 |
+| Refusing what is well-formed and yet wrong, and hints | in those | 570 | 1,028 |
+| All | 2,068 | 4,263 | 5,402 |
 
 The fourth row is where the guesses now are. They differ from the old ones in that they only refuse: none changes a value or drops a line. We looked for some to
 delete, and each stops a wrong bill that a test holds. What went was a separate check of dotted thousands, a hand-written stream, and second copies of choosing voters,
