@@ -91,19 +91,31 @@ final class StatementBinder {
         List<String> columns = Nodes.list(plan, "expressions").stream()
                 .map(StatementBinder::declaration)
                 .toList();
-        Steps.Shared result;
+        Steps.Shared result = translate(definition, sources, plan);
+        if (names.mayBeRead(definition)) {
+            tables.define(definition.name(), columns, () -> steps.read(result));
+        }
+    }
+
+    private Steps.Shared translate(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
+        String construct;
         try {
             Relation rows = new PlanReader(context, definition.name(), tables::read).read(plan);
-            result = add(definition, plan, rows, !Rebinding.isPlain(plan));
+            return add(definition, plan, rows, !Rebinding.isPlain(plan));
         } catch (Untranslatable e) {
             steps.discardParts();
-            Relation rows = new OpaqueStatement(context, tables, names, session, plain, settings)
-                    .wrap(definition, sources, plan, e.construct());
-            result = add(definition, plan, rows, false);
+            construct = e.construct();
         }
-        if (names.mayBeRead(definition)) {
-            Steps.Shared shared = result;
-            tables.define(definition.name(), columns, () -> steps.read(shared));
+        try {
+            Relation rows = new OpaqueStatement(context, tables, names, session, plain, settings)
+                    .wrap(definition, sources, plan, construct);
+            return add(definition, plan, rows, false);
+        } catch (Refusal e) {
+            if (!Constants.forgoSignOfNan(construct, definition.body(), plan)) {
+                throw e;
+            }
+            steps.discardParts();
+            return translate(definition, sources, plan);
         }
     }
 

@@ -14,10 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 class RandomPipelinesTest {
     private static final int USUAL_SEEDS = 200;
 
-    /** A variance, a sum of fractions, and a moved filter whose TRY was inlined until it held only constants. */
+    /** A variance, a sum of fractions, a moved filter whose TRY was inlined down to constants, and NaN beside next_number. */
     @Test
     void seedsThatOnceFailedPass(@TempDir Path folder) throws InterruptedException, ExecutionException {
-        Campaign campaign = Campaign.run(List.of(611_321L, 703_996L, 720_031L), 1, folder);
+        Campaign campaign = Campaign.run(
+                List.of(611_321L, 703_996L, 720_031L, 3_201_089L, 3_300_247L, 3_300_544L, 3_301_228L), 1, folder);
         assertThat(campaign.faults()).isEmpty();
         assertThat(campaign.skipped()).isZero();
     }
