@@ -91,6 +91,7 @@
               <!-- The acceptance tests put input there too. -->
               <includes>
                 <include>reckon/s3/LocalS3*</include>
+                <include>reckon/s3/FaultyProxy*</include>
               </includes>
             </configuration>
           </execution>

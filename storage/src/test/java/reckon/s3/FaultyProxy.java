@@ -14,11 +14,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A gateway on loopback that passes one request a connection to a real store, or spoils it. It answers probes itself. */
+/** A gateway on this machine that passes one request a connection to a real store, or spoils it. It answers probes itself. */
 public final class FaultyProxy implements AutoCloseable {
     public enum Fault {
         NONE,
@@ -32,7 +33,7 @@ public final class FaultyProxy implements AutoCloseable {
         /** The store does the work, and the client never learns. */
         LOSE_ANSWER,
         CUT_ANSWER,
-        /** Takes the whole request, and passes it on only when the proxy is closed. */
+        /** Takes the whole request, and passes it on only at the next release, or when the proxy is closed. */
         HOLD
     }
 
@@ -45,11 +46,18 @@ public final class FaultyProxy implements AutoCloseable {
     public final AtomicInteger faults = new AtomicInteger();
 
     private final URI store;
-    private final IntFunction<Fault> faultOfRequest;
-    private final ServerSocket server = new ServerSocket(0, 64, InetAddress.getLoopbackAddress());
+    private final BiFunction<Integer, String, Fault> faultOfRequest;
+    private final ServerSocket server;
     private final CountDownLatch closed = new CountDownLatch(1);
+    private volatile CountDownLatch released = new CountDownLatch(1);
 
     public FaultyProxy(URI store, IntFunction<Fault> faultOfRequest) throws IOException {
+        this("127.0.0.1", store, (number, _) -> faultOfRequest.apply(number));
+    }
+
+    /** @param faultOfRequest takes its number and its first line */
+    public FaultyProxy(String host, URI store, BiFunction<Integer, String, Fault> faultOfRequest) throws IOException {
+        server = new ServerSocket(0, 64, InetAddress.getByName(host));
         this.store = store;
         this.faultOfRequest = faultOfRequest;
         Thread.ofVirtual().start(() -> {
@@ -65,7 +73,14 @@ public final class FaultyProxy implements AutoCloseable {
     }
 
     public URI endpoint() {
-        return URI.create("http://127.0.0.1:" + server.getLocalPort());
+        return URI.create("http://" + server.getInetAddress().getHostAddress() + ":" + server.getLocalPort());
+    }
+
+    /** Passes on the requests that it holds. */
+    public synchronized void release() {
+        CountDownLatch held = released;
+        released = new CountDownLatch(server.isClosed() ? 0 : 1);
+        held.countDown();
     }
 
     private void serve(Socket client) {
@@ -76,8 +91,9 @@ public final class FaultyProxy implements AutoCloseable {
                 client.getOutputStream().write(SLOW_DOWN.getBytes(ISO_8859_1));
                 return;
             }
-            requestLines.add(head.lines().findFirst().orElseThrow());
-            Fault fault = faultOfRequest.apply(requests.getAndIncrement());
+            String line = head.lines().findFirst().orElseThrow();
+            requestLines.add(line);
+            Fault fault = faultOfRequest.apply(requests.getAndIncrement(), line);
             faults.addAndGet(fault == Fault.NONE ? 0 : 1);
             if (head.contains("100-continue")) {
                 client.getOutputStream().write("HTTP/1.1 100 Continue\r\n\r\n".getBytes(ISO_8859_1));
@@ -89,7 +105,7 @@ public final class FaultyProxy implements AutoCloseable {
             Matcher length = LENGTH.matcher(head);
             byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
             if (fault == Fault.HOLD) {
-                closed.await();
+                released.await();
             }
             if (fault == Fault.FLIP_REQUEST && body.length > 0) {
                 body[body.length / 2] ^= 1;
@@ -134,5 +150,6 @@ public final class FaultyProxy implements AutoCloseable {
     public void close() throws IOException {
         closed.countDown();
         server.close();
+        release();
     }
 }

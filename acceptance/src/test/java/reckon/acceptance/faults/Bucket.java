@@ -2,6 +2,7 @@ package reckon.acceptance.faults;
 
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import reckon.api.ApiJson;
 import reckon.local.Installation;
 import reckon.plan.ReckonException;
@@ -24,6 +26,8 @@ import reckon.s3.S3Store;
 final class Bucket implements Shelves {
     private static final String NAME = "reckon";
     static final String WAREHOUSE = "s3://" + NAME + "/warehouse";
+    static final String INPUT = "s3://" + NAME + "/input";
+    static final String ENDPOINTS = "AWS_ENDPOINT_URL_S3";
 
     private static final int MACHINE = 5;
     private static final String USER = "reckon";
@@ -32,6 +36,7 @@ final class Bucket implements Shelves {
     private static final int PAUSE_MILLIS = 100;
 
     final Node server;
+    final URI endpoint;
     final Map<String, String> environment;
     private final Path copies;
     private final S3Store store;
@@ -56,9 +61,10 @@ final class Bucket implements Shelves {
         Stream.of("UPDATE", "CALLHOME_ENABLE", "BROWSER")
                 .forEach(feature -> command.environment().put("MINIO_" + feature, "off"));
         server = new Node("store", MACHINE, trial, command);
+        endpoint = URI.create("http://" + address);
         environment = Map.of(
-                "AWS_ENDPOINT_URL_S3",
-                "http://" + address,
+                ENDPOINTS,
+                endpoint.toString(),
                 "AWS_ACCESS_KEY_ID",
                 USER,
                 "AWS_SECRET_ACCESS_KEY",
@@ -90,6 +96,13 @@ final class Bucket implements Shelves {
     public SortedMap<String, SortedMap<String, Long>> lookAtLast() {
         manifests.clear();
         return list((object, copy) -> fetch(object.toString(), copy));
+    }
+
+    /** Copies a folder's files to {@link #INPUT}. */
+    void uploadInput(Path folder) {
+        Trial.filesUnder(folder)
+                .forEach(file ->
+                        Uncheck.run(() -> store.upload(file, S3Address.parse(INPUT + "/" + folder.relativize(file)))));
     }
 
     /** Safe for any thread. */

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import reckon.plan.ReckonException;
@@ -130,8 +131,7 @@ final class Clients implements AutoCloseable {
             requireOpen();
         };
         try {
-            JsonNode run = cluster.client(PATIENCE, asked)
-                    .run(isOnWorkers(job) ? job.requestOnWorkers(input) : job.request(input), hear);
+            JsonNode run = cluster.client(PATIENCE, asked).run(request(job, input), hear);
             hear.accept(run);
             String error = run.path("error").asString("");
             // A night may show to be another's only once its rows have been read.
@@ -158,10 +158,17 @@ final class Clients implements AutoCloseable {
         return ApiJson.MAPPER.valueToTree(Map.of("state", "refused", "error", reason));
     }
 
+    private PipelineRequest request(Job job, Path input) {
+        if (job.order().isEmpty() && cluster.gateways.isPresent()) {
+            return job.request(Bucket.INPUT);
+        }
+        return isOnWorkers(job) ? job.requestOnWorkers(input) : job.request(input);
+    }
+
     private boolean isOnWorkers(Job job) {
         return job.order().isPresent()
                 ? cluster.disks.isPresent() && job.pipeline() != Pipeline.ROLL_UP
-                : cluster.setup.ownDisks();
+                : cluster.setup.ownDisks() && cluster.gateways.isEmpty();
     }
 
     private static boolean missesADeliveredFile(Job job, String reason) {

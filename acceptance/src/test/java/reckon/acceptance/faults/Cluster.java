@@ -33,6 +33,7 @@ final class Cluster implements AutoCloseable {
     final List<Node> workers = new CopyOnWriteArrayList<>();
     final Setup setup;
     final Optional<Bucket> bucket;
+    final Optional<FaultyGateways> gateways;
     final Optional<OwnDisks> disks;
     private final Path folder;
     private final Credentials credentials;
@@ -42,7 +43,12 @@ final class Cluster implements AutoCloseable {
     Cluster(Path folder, Setup setup, Path input) throws IOException {
         this.folder = folder;
         this.setup = setup;
-        bucket = setup.objectStore() ? Optional.of(new Bucket(folder, network, warehouse())) : Optional.empty();
+        bucket = setup.store() == Setup.Store.FOLDER
+                ? Optional.empty()
+                : Optional.of(new Bucket(folder, network, warehouse()));
+        gateways = setup.store() == Setup.Store.GATEWAYS
+                ? Optional.of(new FaultyGateways(network.host(Network.OWN_MACHINE), bucket.orElseThrow().endpoint))
+                : Optional.empty();
         // Without namespaces every machine has every file.
         disks = setup.ownDisks() && network instanceof Namespaces
                 ? Optional.of(new OwnDisks(folder.resolve("nodes"), input, setup.machines()))
@@ -199,6 +205,7 @@ final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         nodes().forEach(Node::destroy);
+        gateways.ifPresent(FaultyGateways::close);
         network.close();
         Runtime.getRuntime().removeShutdownHook(atExit);
     }
@@ -211,9 +218,16 @@ final class Cluster implements AutoCloseable {
                 Stream.concat(network.enter(machine).stream(), wrapper.stream()).toList(),
                 Stream.concat(
                                 arguments,
-                                Stream.of("--credentials", credentials.folder().toString(), "--input-root", "/"))
+                                Stream.of(
+                                        "--credentials",
+                                        credentials.folder().toString(),
+                                        "--input-root",
+                                        "/",
+                                        "--input-root",
+                                        Bucket.INPUT))
                         .toList());
         bucket.ifPresent(present -> node.setVariables(present.environment));
+        gateways.ifPresent(present -> node.setVariables(Map.of(Bucket.ENDPOINTS, present.endpoints())));
         return node;
     }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GridFaultsTest extends SharedTrial {
     @Override
     Setup setup() {
-        return new Setup(List.of(1, 1, 2, 2), "grid", false, false, 0);
+        return new Setup(List.of(1, 1, 2, 2), "grid", false, Setup.Store.FOLDER, 0);
     }
 
     @ParameterizedTest

@@ -45,12 +45,16 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
     }
 
     PipelineRequest request(Path input) {
+        return request(input.toString());
+    }
+
+    PipelineRequest request(String input) {
         return ApiJson.MAPPER.treeToValue(fields(input), PipelineRequest.class);
     }
 
     /** @param input all of the files, of which each machine has some under the same path */
     PipelineRequest requestOnWorkers(Path input) {
-        ObjectNode fields = fields(input).put("input_on_workers", true);
+        ObjectNode fields = fields(input.toString()).put("input_on_workers", true);
         if (order.isEmpty()) {
             fields.put(
                     "expect_files",
@@ -63,14 +67,14 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
         return ApiJson.MAPPER.treeToValue(fields, PipelineRequest.class);
     }
 
-    private ObjectNode fields(Path input) {
+    private ObjectNode fields(String input) {
         ObjectNode fields = ApiJson.MAPPER.valueToTree(Map.of(
                 "key",
                 key,
                 "sql",
                 pipeline.sql(),
                 "input",
-                input.toString(),
+                input,
                 "variables",
                 variables(),
                 "plan",

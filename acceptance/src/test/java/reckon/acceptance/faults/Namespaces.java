@@ -33,7 +33,8 @@ final class Namespaces implements Network {
         script(hub, "ip link add name hub type bridge; ip link set dev hub up");
         Shell.run(
                 List.of("sh", "-ec"),
-                "ip address add %2$s/24 dev %1$s; ip link set dev %1$s up".formatted(clientLink(subnet), host(1)));
+                "ip address add %2$s/24 dev %1$s; ip link set dev %1$s up"
+                        .formatted(clientLink(subnet), host(OWN_MACHINE)));
         script(hub, "ip link set dev clients master hub up");
     }
 

@@ -5,6 +5,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Gives each machine of a trial an address. Machines are numbered from 2 to 254. */
 interface Network extends AutoCloseable {
+    /** Where the test itself runs. No cut parts it from any other. */
+    int OWN_MACHINE = 1;
+
     /** Namespaces where this user may make them, and otherwise loopback addresses, between which nothing can be cut. */
     static Network open() {
         return Namespaces.obstacle().isEmpty()

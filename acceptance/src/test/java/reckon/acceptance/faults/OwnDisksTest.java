@@ -14,7 +14,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 class OwnDisksTest extends SharedTrial {
     @Override
     Setup setup() {
-        return new Setup(List.of(1, 2, 3), "auto", true, false, 0);
+        return new Setup(List.of(1, 2, 3), "auto", true, Setup.Store.FOLDER, 0);
     }
 
     @Test

@@ -25,6 +25,9 @@ import reckon.api.ApiJson;
 @ResourceLock("RandomFaultsTest")
 class RandomFaultsTest {
     private static final long SEED = Long.getLong("faults.seed", 1);
+    /** With 5, every cluster has the same kind of store. */
+    private static final long STEP = Long.getLong("faults.step", 1);
+
     private static final int NIGHTS = Integer.getInteger("faults.nights", 6);
     private static final int NIGHTS_A_CLUSTER = 20;
     private static final int NIGHTS_AN_EPISODE = 2;
@@ -33,14 +36,15 @@ class RandomFaultsTest {
     Stream<DynamicTest> noPromiseIsBroken() {
         return IntStream.range(0, Math.ceilDiv(NIGHTS, NIGHTS_A_CLUSTER))
                 .mapToObj(index -> DynamicTest.dynamicTest(
-                        "seed " + (SEED + index),
-                        () -> run(SEED + index, Math.min(NIGHTS_A_CLUSTER, NIGHTS - index * NIGHTS_A_CLUSTER))));
+                        "seed " + (SEED + index * STEP),
+                        () -> run(SEED + index * STEP, Math.min(NIGHTS_A_CLUSTER, NIGHTS - index * NIGHTS_A_CLUSTER))));
     }
 
     private static void run(long seed, int nights) throws IOException {
         Setup setup = Setup.of(seed);
         try (Trial trial = new Trial("seed-" + seed, setup)) {
             trial.start();
+            trial.cluster.gateways.ifPresent(gateways -> gateways.spoilAtRandom(new Random(seed)));
             Wait.millis(setup.idleMillis());
             Random seeds = new Random(seed);
             RandomFaults faults = new RandomFaults(trial, new Random(seeds.nextLong()));
@@ -73,6 +77,7 @@ class RandomFaultsTest {
                     events.size(),
                     calmMillis,
                     faults.droppedPackets(),
+                    trial.cluster.gateways.map(FaultyGateways::spoiltRequests).orElse(0),
                     faults.struck())));
         }
     }
@@ -90,6 +95,7 @@ class RandomFaultsTest {
             int events,
             long longestMillisAfterFaults,
             long droppedPackets,
+            int spoiltRequests,
             SortedMap<RandomFaults.Kind, Integer> faults) {}
 
     /** Those that had been admitted, and had not ended, when a node was killed, paused or cut off. */

@@ -8,12 +8,19 @@ import java.util.List;
  * @param machines the machine of each worker
  * @param exchange the topology that the coordinators ask for
  * @param ownDisks whether the input is scattered over the workers' machines
- * @param objectStore whether the warehouse is on S3
  * @param idleMillis for how long the workers may warm up before the first night
  */
-record Setup(List<Integer> machines, String exchange, boolean ownDisks, boolean objectStore, int idleMillis) {
+record Setup(List<Integer> machines, String exchange, boolean ownDisks, Store store, int idleMillis) {
+    /** Where the warehouse is. */
+    enum Store {
+        FOLDER,
+        BUCKET,
+        /** A bucket behind {@link FaultyGateways}. It also holds the {@link Input}. */
+        GATEWAYS
+    }
+
     /** Its test adds the workers. */
-    static final Setup PLAIN = new Setup(List.of(), "auto", false, false, 0);
+    static final Setup PLAIN = new Setup(List.of(), "auto", false, Store.FOLDER, 0);
 
     private static final int INTO_THE_WARM_UP_MILLIS = 7_000;
     private static final int MOST_WORKERS_FOR_SMALL_INPUT = 4;
@@ -30,7 +37,10 @@ record Setup(List<Integer> machines, String exchange, boolean ownDisks, boolean 
                         .get(shape),
                 List.of("grid", "flat", "mixed", "grid").get(shape),
                 Math.floorMod(seed, 3) != 0,
-                Math.floorMod(seed, 5) < 2 && Bucket.program().isPresent(),
+                Bucket.program().isEmpty()
+                        ? Store.FOLDER
+                        : List.of(Store.BUCKET, Store.BUCKET, Store.GATEWAYS, Store.FOLDER, Store.FOLDER)
+                                .get(Math.floorMod(seed, 5)),
                 Math.floorMod(seed, 7) < 4 ? 0 : INTO_THE_WARM_UP_MILLIS);
     }
 

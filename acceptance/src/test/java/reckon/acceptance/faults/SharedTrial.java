@@ -30,7 +30,7 @@ abstract class SharedTrial {
 
     /** Two of the four workers share a machine. */
     Setup setup() {
-        return new Setup(List.of(1, 1, 2, 3), "auto", false, false, 0);
+        return new Setup(List.of(1, 1, 2, 3), "auto", false, Setup.Store.FOLDER, 0);
     }
 
     @AfterEach

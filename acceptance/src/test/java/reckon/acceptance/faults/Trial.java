@@ -54,6 +54,9 @@ final class Trial implements AutoCloseable {
     void start(int... machines) {
         IntStream.of(machines).forEach(machine -> cluster.addWorker(machine, MEMORY));
         faults.calm();
+        if (cluster.gateways.isPresent()) {
+            cluster.bucket.orElseThrow().uploadInput(input);
+        }
     }
 
     Clients.Submission submit(Job job) {
@@ -72,6 +75,7 @@ final class Trial implements AutoCloseable {
     }
 
     List<Event> finish() {
+        cluster.gateways.ifPresent(FaultyGateways::calm);
         faults.calm();
         Wait.until(
                 "every run has ended",
