@@ -89,11 +89,16 @@ public final class Deferred extends AbstractList<Vector> implements RandomAccess
     /** The same rows in the form in which to hold them. Reading the result leaves the argument as small as it is. */
     public static Batch toHold(Batch batch) {
         if (!staysUnmade(batch)) {
-            return batch.vectors() instanceof Deferred ? new Batch(batch.rows(), List.copyOf(batch.vectors())) : batch;
+            return make(batch);
         }
         Cell[] cells = cellsOf(batch).clone();
         Arrays.setAll(cells, i -> new Cell(cells[i].source, cells[i].positions, cells[i].rows));
         return new Batch(batch.rows(), new Deferred(cells));
+    }
+
+    /** The same rows with every vector made, so that they keep no others in memory. */
+    public static Batch make(Batch batch) {
+        return batch.vectors() instanceof Deferred ? new Batch(batch.rows(), List.copyOf(batch.vectors())) : batch;
     }
 
     /** Whether {@link #toHold} makes nothing. A few rows would keep many others in memory, or a large dictionary. */

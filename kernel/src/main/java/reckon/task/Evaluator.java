@@ -10,6 +10,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchBuffer;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.Deferred;
 import reckon.columns.Vector;
 import reckon.duck.Query;
 import reckon.plan.Assignment;
@@ -108,7 +109,7 @@ final class Evaluator implements BatchStream {
         if (batch == null) {
             return null;
         }
-        waiting.add(batch);
+        waiting.add(Deferred.make(batch));
         waitingBytes += Batches.sizeInBytes(batch);
         long[] numbers = new long[batch.rows()];
         for (int row = 0; row < numbers.length; row++) {
