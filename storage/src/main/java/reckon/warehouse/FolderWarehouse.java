@@ -103,12 +103,21 @@ final class FolderWarehouse implements Warehouse {
             requireWhole(target, publication);
         } catch (NoSuchFileException e) {
             // Whoever is emptying staging had reached the draft. The run stays committed, and is linked or made again.
-            if (Files.exists(target)) {
+            // After a long pause, though, the key may have gone to another run.
+            if (holds(target, publication.receipt(), true)) {
                 disk.createFolders(staged);
                 disk.rename(target, draft);
                 throw e;
             }
         }
+    }
+
+    /** @param withoutManifest the answer for a folder that has none */
+    private static boolean holds(Path place, Receipt receipt, boolean withoutManifest) throws IOException {
+        return Files.isDirectory(place)
+                && read(place, false)
+                        .map(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                        .orElse(withoutManifest);
     }
 
     /** By one listing for each table. */
@@ -197,12 +206,8 @@ final class FolderWarehouse implements Warehouse {
         Path place = layout.run(receipt.key());
         try {
             Path staged = layout.staging(receipt.runId());
-            if (Files.isDirectory(place)
-                    && read(place, false)
-                            .map(manifest -> manifest.receipt().runId().equals(receipt.runId()))
-                            // Without its manifest a void run's place is someone else's, and a published run's is its
-                            // own.
-                            .orElse(receipt.retention() != Retention.VOID)) {
+            // Without its manifest a void run's place is someone else's, and a published run's is its own.
+            if (holds(place, receipt, receipt.retention() != Retention.VOID)) {
                 disk.createFolders(staged);
                 disk.rename(place, staged.resolve("retired-" + Names.unique()));
                 disk.sync(layout.warehouse());

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
 
@@ -135,6 +136,21 @@ class FolderWarehouseTest extends WarehouseContract {
             }
             assertThat(parquetUnder(folder)).isEqualTo(WHOLE);
         }
+    }
+
+    @Test
+    void aPublisherThatStallsAfterItsRenameLeavesTheKeysNextRunAlone() throws IOException {
+        Publication stalled = stageRun("run-1", "night");
+        Publication next = new Publication(receipt("run-2", "night"), List.of(stage(staging("run-2"), "t", "next")));
+        Disk disk = new Disk((step, path) -> {
+            if (step.equals("list") && path.equals(folder.resolve("night"))) {
+                warehouse().retire(stalled.receipt().with(Retention.VOID));
+                warehouse().publish(next);
+            }
+        });
+        assertThatThrownBy(() -> new FolderWarehouse(folder, disk).publish(stalled))
+                .isInstanceOf(ReckonException.class);
+        assertThat(parquetUnder(folder).values()).containsExactly("next");
     }
 
     @Test
