@@ -6,6 +6,8 @@ import static reckon.parquet.ByteCursor.putLong;
 import static reckon.parquet.SnappyMoves.BLOCK_BYTES;
 import static reckon.parquet.SnappyMoves.STRETCH_BYTES;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Snappy, for pages of identifiers and timestamps. They compress into a literal and a copy of a few bytes for every
  * value, so the time goes into finding the next tag rather than into moving bytes. The loops here take a literal and a
@@ -62,20 +64,24 @@ final class Snappy extends ByteCursor {
      * @param vectors whether to leave most of the work to {@link SnappyMoves}
      */
     static int decompress(ByteCursor input, byte[] output, int offset, int length, boolean numbers, boolean vectors) {
+        return decompress(input, output, offset, length, numbers, vectors ? SnappyMoves.ofThisThread() : null);
+    }
+
+    static int decompress(
+            ByteCursor input, byte[] output, int offset, int length, boolean numbers, @Nullable SnappyMoves moves) {
         Snappy snappy = new Snappy(input, output, offset, length, numbers);
         if (snappy.varint() != length) {
             return -1;
         }
-        if (vectors) {
-            snappy.mostlyByMoves();
+        if (moves != null) {
+            snappy.mostlyByMoves(moves);
         }
         snappy.bySteps(snappy.end);
         return snappy.written - offset;
     }
 
     /** Where long literals are many, most of each list would be made in vain, so the pauses between lists grow. */
-    private void mostlyByMoves() {
-        SnappyMoves moves = SnappyMoves.ofThisThread();
+    private void mostlyByMoves(SnappyMoves moves) {
         int pause = SHORTEST_PAUSE;
         while (end - position >= 2 * BLOCK_BYTES) {
             if (SnappyMoves.canPass(bytes[position]) && oneStretch(moves)) {

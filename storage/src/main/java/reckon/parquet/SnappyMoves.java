@@ -44,7 +44,8 @@ final class SnappyMoves {
     private static final int ODD = MOST_TAGS / 2;
 
     /** The lists are as large as a small page. */
-    private static final ThreadLocal<SnappyMoves> KEPT = ThreadLocal.withInitial(SnappyMoves::new);
+    private static final ThreadLocal<SnappyMoves> KEPT =
+            ThreadLocal.withInitial(() -> new SnappyMoves(2 * TAGS == BLOCK_BYTES));
 
     /** In the low byte. */
     private final short[] tags = new short[MOST_TAGS];
@@ -57,9 +58,13 @@ final class SnappyMoves {
 
     private final int[] sources = new int[MOST_TAGS];
     private final int[] targets = new int[MOST_TAGS];
+    private final boolean findsByBlocks;
     private int count;
 
-    private SnappyMoves() {}
+    /** @param findsByBlocks either way is right on any processor, but this one is quick only where a vector is a block */
+    SnappyMoves(boolean findsByBlocks) {
+        this.findsByBlocks = findsByBlocks;
+    }
 
     static SnappyMoves ofThisThread() {
         return KEPT.get();
@@ -74,7 +79,7 @@ final class SnappyMoves {
     boolean list(byte[] input, int start, int length, byte[] output, int outputStart, int written, int outputEnd) {
         // The stretch is copied to the end of the output's array, so that a literal is a move as a copy is.
         int literals = output.length - length - 2 * BLOCK_BYTES;
-        if (2 * TAGS == BLOCK_BYTES) {
+        if (findsByBlocks) {
             findByBlocks(input, start, length);
         } else {
             findBySixteens(input, start, length);

@@ -7,6 +7,8 @@ import io.airlift.compress.v3.snappy.SnappyJavaCompressor;
 import io.airlift.compress.v3.snappy.SnappyJavaDecompressor;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,10 +20,13 @@ class SnappyTest {
     private enum Way {
         NUMBERS,
         TEXT,
-        VECTORS
+        VECTORS_BY_BLOCKS,
+        VECTORS_BY_SIXTEENS
     }
 
     private final Random random = new Random(11);
+    /** As a thread keeps its own, with the last page's lists in it. */
+    private final Map<Way, SnappyMoves> kept = new EnumMap<>(Way.class);
 
     @BeforeAll
     static void loadVectors() {
@@ -166,7 +171,10 @@ class SnappyTest {
         byte[] before = {1, 2, 3};
         byte[] target = Arrays.copyOf(before, 3 + length + random.nextInt(5) * SnappyMoves.STRETCH_BYTES / 2);
         ByteCursor cursor = new ByteCursor(input, 5, 5 + stored.length);
-        if (Snappy.decompress(cursor, target, 3, length, way == Way.NUMBERS, way == Way.VECTORS) != length) {
+        SnappyMoves moves = way == Way.NUMBERS || way == Way.TEXT
+                ? null
+                : kept.computeIfAbsent(way, _ -> new SnappyMoves(way == Way.VECTORS_BY_BLOCKS));
+        if (Snappy.decompress(cursor, target, 3, length, way == Way.NUMBERS, moves) != length) {
             throw new MalformedParquetException("it has another length");
         }
         assertThat(Arrays.copyOf(target, 3)).isEqualTo(before);
