@@ -149,8 +149,7 @@ final class PageRun {
         int from = 0;
         for (Page page : pages) {
             int found = Arrays.binarySearch(ascending, from, count, page.firstRow + page.rows);
-            PageReader.Chosen chosen =
-                    new PageReader.Chosen(ascending, from, found < 0 ? ~found : found, page.firstRow);
+            PageInput.Chosen chosen = new PageInput.Chosen(ascending, from, found < 0 ? ~found : found, page.firstRow);
             if (chosen.to() > from && isText) {
                 texts.add(new Piece(page.reader(column).readChosenStrings(page.rows, chosen), chosen.to() - from));
             } else if (chosen.to() > from) {
