@@ -3,12 +3,14 @@ package reckon.s3;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -128,10 +130,21 @@ public final class FaultyProxy implements AutoCloseable {
                     .replace("\r\n\r\n", "\r\nConnection: close\r\n\r\n");
             upstream.getOutputStream().write(closing.getBytes(ISO_8859_1));
             upstream.getOutputStream().write(body, 0, fault == Fault.CUT_REQUEST ? body.length / 2 : body.length);
-            return fault == Fault.CUT_REQUEST
-                    ? new byte[0]
-                    : upstream.getInputStream().readAllBytes();
+            return fault == Fault.CUT_REQUEST ? new byte[0] : answerOf(upstream);
         }
+    }
+
+    /** A store that refuses a write without reading its body resets the connection after its answer. */
+    private static byte[] answerOf(Socket upstream) throws IOException {
+        ByteArrayOutputStream answer = new ByteArrayOutputStream();
+        try {
+            upstream.getInputStream().transferTo(answer);
+        } catch (SocketException e) {
+            if (answer.size() == 0) {
+                throw e;
+            }
+        }
+        return answer.toByteArray();
     }
 
     private static String readHead(InputStream in) throws IOException {
