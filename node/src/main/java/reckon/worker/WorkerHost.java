@@ -56,6 +56,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerHost.class);
     private static final int STOP_SECONDS = 5;
+    /** The rest is the size of the young generation, whose garbage is cheap. */
+    private static final double LEAST_FREE_SHARE = 2.0 / 3;
 
     private final ScheduledExecutorService coreThread;
     private final ExecutorService sender = threads("sender", 1);
@@ -312,7 +314,19 @@ final class WorkerHost implements WorkerEffects, Receiver {
     public void end(String run) {
         CompletableFuture<Work> work = works.remove(run);
         if (work != null) {
-            var _ = work.thenAcceptAsync(ended -> runner.forget(ended.settings().runId()), chores);
+            var forgotten =
+                    work.thenAcceptAsync(ended -> runner.forget(ended.settings().runId()), chores);
+            if (works.isEmpty()) {
+                var _ = forgotten.thenRun(WorkerHost::collectGarbage);
+            }
+        }
+    }
+
+    /** Else a large run's dead blocks would be collected in the middle of the next, with all other workers waiting. */
+    private static void collectGarbage() {
+        Runtime heap = Runtime.getRuntime();
+        if (heap.freeMemory() < heap.maxMemory() * LEAST_FREE_SHARE) {
+            System.gc();
         }
     }
 
