@@ -37,7 +37,7 @@ public final class Rehearsal {
     private static final int FILES = 12;
     private static final int ROWS_PER_FILE = 3000;
     private static final int PLANS = 4;
-    private static final int LARGE_PLANS = 12;
+    private static final int LARGE_PLANS = 48;
     private static final int LARGE_ROWS = 80_000;
     private static final PlanOptions.Cluster CLUSTER = new PlanOptions.Cluster(4, 4, 8, 1 << 30);
     private static final String ROWS = """

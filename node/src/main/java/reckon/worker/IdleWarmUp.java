@@ -33,8 +33,8 @@ import reckon.task.Kernel;
  */
 final class IdleWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(IdleWarmUp.class);
-    private static final int TRAFFIC_ROUNDS = 4;
-    private static final int PLAYED_ROUNDS = 9;
+    private static final int TRAFFIC_ROUNDS = 12;
+    private static final int PLAYED_ROUNDS = 21;
     /** For a worker that cannot play whole runs. The others take only the first, which is quick to start. */
     private static final int KERNEL_ROUNDS = 16;
 
