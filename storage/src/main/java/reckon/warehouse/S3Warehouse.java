@@ -1,8 +1,9 @@
 package reckon.warehouse;
 
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,17 +67,21 @@ final class S3Warehouse implements Warehouse {
     @Override
     public void retire(Receipt receipt) {
         new Tombstones(records()).add(receipt);
-        S3Address address = layout.manifest(receipt.key());
-        if (read(address, false)
-                .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()))
-                .isPresent()) {
-            store.delete(address);
-        }
+        deleteManifest(receipt);
         // What is left of a void run is waste like any other, and a store that keeps it must not hold the run up.
         if (receipt.retention() == Retention.VOID) {
             tidy(receipt.runId(), List.of());
         } else {
             deleteAllBut(receipt.runId(), List.of());
+        }
+    }
+
+    private void deleteManifest(Receipt receipt) {
+        S3Address address = layout.manifest(receipt.key());
+        if (read(address, false)
+                .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                .isPresent()) {
+            store.delete(address);
         }
     }
 
@@ -119,7 +124,13 @@ final class S3Warehouse implements Warehouse {
         if (ended.isEmpty()) {
             return;
         }
-        Map<String, Receipt> byRunId = receipts().stream().collect(toMap(Receipt::runId, one -> one, (one, _) -> one));
+        Map<String, Receipt> byRunId = new HashMap<>();
+        List<Receipt> returned = new ArrayList<>();
+        for (Receipt receipt : receipts()) {
+            if (byRunId.put(receipt.runId(), receipt) != null && hasNoFiles(receipt)) {
+                returned.add(receipt);
+            }
+        }
         for (String runId : ended) {
             Receipt receipt = byRunId.get(runId);
             if (receipt == null ? fateOfRunId.apply(runId) == RunFate.FAILED : hasNoFiles(receipt)) {
@@ -133,6 +144,8 @@ final class S3Warehouse implements Warehouse {
             }
             sweeps.putOff(runId);
         }
+        // A manifest beside its tombstone: a request that lost its race was carried out after the run had gone.
+        returned.forEach(this::deleteManifest);
     }
 
     private static boolean hasNoFiles(Receipt receipt) {

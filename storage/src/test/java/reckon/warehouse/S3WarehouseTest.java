@@ -145,6 +145,19 @@ class S3WarehouseTest extends WarehouseContract {
     }
 
     @Test
+    void manifestThatLandsAfterRetirementIsCollected() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().publish(run);
+        warehouse().retire(run.receipt().with(Retention.RETIRED));
+        store.put(layout.manifest("night"), new Manifest(run.receipt(), run.files()).bytes());
+        warehouse().publish(stageRun("run-2", "next"));
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        assertThat(warehouse().find("night")).isEmpty();
+        assertThat(warehouse().find("next")).isPresent();
+        assertThat(staged()).isEqualTo(stagedForGood());
+    }
+
+    @Test
     void publishedRunWhoseManifestIsNotListedKeepsItsFiles() throws IOException {
         stageRun("run-1", "night");
         warehouse().collect(_ -> RunFate.PUBLISHED);
