@@ -40,8 +40,14 @@ Probing and reading also found faults on columns:
 `id = '1.4'` and `day < '2027-01-04 10:00'` cast the text without being asked. In DuckDB's plan such a cast has the position of its operand, and a written one
 has its own, which is how `CutConstants` tells them apart. `day <= '2027-01-31 23:59:59'` is common and right, and stays.
 
-The guards of `strptime` and of `1.23457E+17` are written with the plan. They do not reach `%Z`, `AT TIME ZONE`, a call that DuckDB computes as it binds, a statement
-that runs whole, or `reckon reference`. A column of text that is compared with a number is still cast as DuckDB does, with rounding.
+The first guard of `strptime` was written with the plan, and so missed calls that DuckDB computes as it binds, statements that run whole and
+`reckon reference`. `TimeGuards` now hides `strptime` and `timezone` behind macros in every database, which reaches all of these. Its test of the year looks at the result, since
+four digits in the text can be an offset; so each text is parsed twice, at a cost that was not measured. A typed overload for integers in
+`INTERVAL (n) HOUR` failed, as DuckDB does not know the type of an `unnest` when it picks one.
+
+A text column that is compared with a number raises if the cast would round (`ComparedTexts`). A column has no position in the plan, so the SQL at the cast's
+position tells whether it was written. This guard and that of `1.23457E+17` do not reach `reckon reference`, nor the second a statement that runs whole.
+A text column that is compared with a DATE still loses its time of day.
 
 ## Cost
 

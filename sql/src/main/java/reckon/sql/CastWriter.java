@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
@@ -42,31 +41,6 @@ final class CastWriter {
         String guarded = "regexp_replace(" + text
                 + ", '^\\s*-?\\d\\.\\d{1,9}E\\+(1[1-9]|[2-9]\\d)', '(a spreadsheet has dropped its last digits) \\0')";
         return isColumn ? "CASE WHEN contains(%1$s, '+') THEN %2$s ELSE %1$s END".formatted(text, guarded) : guarded;
-    }
-
-    /** A call of strptime. DuckDB takes 27 for a year of {@code %Y}, so a text without four digits is not given such formats. */
-    static String withCentury(Expr.Call call, String text, String formats) {
-        Expr given = call.arguments().getLast();
-        List<Expr> all = given instanceof Expr.Call list && list.function().equals("list_value")
-                ? list.arguments()
-                : List.of(given);
-        List<String> texts = all.stream()
-                .flatMap(each -> Stream.ofNullable(each instanceof Expr.Literal literal ? literal.text() : null))
-                .toList();
-        List<String> others =
-                Lists.filter(texts, format -> !format.replace("%%", "").contains("%Y"));
-        String parse = Sql.identifier(call.function()) + "(";
-        if (texts.size() < all.size() || others.size() == all.size()) {
-            return parse + text + ", " + formats + ")";
-        }
-        UnaryOperator<String> guard =
-                name -> "CASE WHEN %1$s GLOB '*[0-9][0-9][0-9][0-9]*' OR NOT (%1$s GLOB '*[0-9]*')".formatted(name)
-                        + " THEN " + parse + name + ", " + formats + ") ELSE " + parse
-                        + (others.isEmpty()
-                                ? Sql.literal("(no year of four digits; use %y) ") + " || " + name + ", " + formats
-                                : name + ", " + Sql.list(others))
-                        + ") END";
-        return call.arguments().getFirst() instanceof Expr.Ref ? guard.apply(text) : let(text, "operand", guard);
     }
 
     /** Whether the cast makes a date, time or interval of some text. */

@@ -12,8 +12,10 @@ import tools.jackson.databind.JsonNode;
  * timestamp's date.
  */
 final class CutConstants {
+    static final String EXACT_TYPES = "DECIMAL|U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)";
+
     private static final Pattern FRACTION_OF_A_UNIT = Pattern.compile(
-            "(?i)\\s*[('][(' ]*-?\\d*\\.\\d*[1-9]\\d* *[)']+\\s*(minute|hour|day|week|month|quarter|year|decade|centur|millenn)\\w*");
+            "(?i)\\s*([('][(' ]*-?\\d*\\.\\d*[1-9]\\d* *[)']+|\\d*\\.\\d*[1-9]\\d*)\\s*" + TimeGuards.LONG_UNITS);
     private static final Pattern TIME_OF_DAY = Pattern.compile("[T ][0:.]*[1-9][\\d:.]*(?<=:[\\d.]{1,12})");
     private static final Pattern NUMBER = Pattern.compile("[-+]?\\d*\\.?\\d+([eE][-+]?\\d{1,3})?");
 
@@ -63,8 +65,7 @@ final class CutConstants {
             String harmless = side == 1 ? "LESSTHANOREQUALTO|GREATERTHAN" : "GREATERTHANOREQUALTO|LESSTHAN";
             return TIME_OF_DAY.matcher(text).find() && !comparison.matches("COMPARE_(" + harmless + ")");
         }
-        if (!id.matches("DECIMAL|U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)")
-                || !NUMBER.matcher(text).matches()) {
+        if (!id.matches(EXACT_TYPES) || !NUMBER.matcher(text).matches()) {
             return false;
         }
         Type type = Types.of(cast);

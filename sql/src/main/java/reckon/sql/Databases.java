@@ -80,6 +80,7 @@ public final class Databases {
             List<String> statements = new ArrayList<>(AS_RELEASED);
             statements.add(Checks.ERROR);
             statements.add(WholeText.MACRO);
+            statements.addAll(TimeGuards.MACROS);
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
             // The default follows the machine's locale, so workers could disagree.
             statements.add("SET GLOBAL Calendar = 'gregorian'");

@@ -38,7 +38,7 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
     }
 
     String createMacro(String text) {
-        return "CREATE TEMP MACRO " + Sql.identifier(name) + text;
+        return "CREATE TEMP MACRO " + Sql.identifier(name) + TimeGuards.withWholeUnits(text);
     }
 
     /** The query with the column list applied, and with repeated names told apart as a table would. */

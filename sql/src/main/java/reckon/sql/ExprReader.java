@@ -99,6 +99,9 @@ record ExprReader(
     private Expr cast(JsonNode node) {
         Expr input = operand(node, 0);
         Type to = Types.of(node);
+        if (ComparedTexts.isMarked(node) && input.type().equals(Type.VARCHAR)) {
+            input = ComparedTexts.guarded(input, to);
+        }
         return input.type().equals(to)
                 ? input
                 : new Expr.Cast(input, to, Nodes.flag(node.path("function_data"), "try_cast"));

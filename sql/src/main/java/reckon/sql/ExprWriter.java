@@ -20,7 +20,6 @@ record ExprWriter(int taskIndex) {
     /** These look like functions but are syntax, so their names cannot be quoted. */
     private static final Set<String> KEYWORD_CALLS = Set.of("coalesce", "try");
 
-    private static final Set<String> TIME_PARSERS = Set.of("strptime", "try_strptime");
     private static final Set<String> EXTREMES = Set.of("min", "max");
     /** These give one of their values, and no order says which of several equal ones. */
     private static final Set<String> PICKS =
@@ -104,14 +103,14 @@ record ExprWriter(int taskIndex) {
     }
 
     private static String function(String name) {
-        return KEYWORD_CALLS.contains(name) ? name : Sql.identifier(name);
+        return KEYWORD_CALLS.contains(name)
+                ? name
+                : (TimeGuards.HIDDEN.contains(name) ? "system.main." : "") + Sql.identifier(name);
     }
 
     private String call(Expr.Call call) {
         List<String> operands = Lists.map(call.arguments(), argument -> operand(call, argument));
-        String sql = TIME_PARSERS.contains(call.function())
-                ? CastWriter.withCentury(call, operands.getFirst(), operands.getLast())
-                : function(call.function()) + "(" + String.join(", ", operands) + ")";
+        String sql = function(call.function()) + "(" + String.join(", ", operands) + ")";
         // DuckDB computes a repeated cast once and outside its guard, where it raises.
         return isGuard(call) ? shielded(call, sql) : sql;
     }

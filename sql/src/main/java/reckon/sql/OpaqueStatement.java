@@ -62,6 +62,9 @@ record OpaqueStatement(
         if (nodes.stream().anyMatch(ExprReader::isNextNumber)) {
             throw cannotShare(construct, "next_number");
         }
+        if (nodes.stream().anyMatch(ComparedTexts::isMarked)) {
+            throw cannotShare(construct, "a comparison of a text column with a number, without a cast");
+        }
         if (nodes.stream().anyMatch(OpaqueStatement::padsArrays)) {
             throw cannotShare(construct, "an outer join or a scalar subquery over an ARRAY of fixed size");
         }

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
@@ -17,6 +18,7 @@ import reckon.plan.SortKey;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Binds the statements of one pipeline, in order. */
 final class StatementBinder {
@@ -32,6 +34,7 @@ final class StatementBinder {
     private final Tables tables;
     private final Names names;
     private final HiddenCasts casts;
+    private final List<String> macros = new ArrayList<>();
 
     StatementBinder(
             Session session,
@@ -80,6 +83,7 @@ final class StatementBinder {
                 .in(definition).stream().map(this::standIn).toList();
         if (definition.kind() == Definition.Kind.MACRO) {
             casts.createMacro(definition, body.text(sources));
+            macros.add(definition.createMacro(body.text(sources)));
             return;
         }
         String query = body.text(sources);
@@ -121,10 +125,26 @@ final class StatementBinder {
 
     private JsonNode plan(Definition definition, String query) {
         try {
-            return session.plan(definition.select(query), definition.body().line());
+            String written = definition.select(query);
+            String guarded = TimeGuards.withWholeUnits(written);
+            JsonNode plan = session.plan(written, definition.body().line());
+            if (!guarded.equals(written)) {
+                plan = withNamesOf(plan, session.plan(guarded, definition.body().line()));
+            }
+            ComparedTexts.mark(plan, Lists.join(List.of(guarded), macros));
+            return plan;
         } catch (Refusal e) {
             throw Restrictions.explain(e, query);
         }
+    }
+
+    /** A guard would show in the name of a column that has no alias. */
+    private static JsonNode withNamesOf(JsonNode written, JsonNode guarded) {
+        List<JsonNode> columns = Nodes.list(written, "expressions");
+        for (int i = 0; i < columns.size(); i++) {
+            ((ObjectNode) guarded.path("expressions").path(i)).put("alias", Nodes.text(columns.get(i), "alias"));
+        }
+        return guarded;
     }
 
     private Fragment.Edit standIn(FileReads.FileRead read) {

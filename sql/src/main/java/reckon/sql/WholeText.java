@@ -17,7 +17,9 @@ enum WholeText {
     TIMESTAMP("{word}|{date}([T\\s]+{time}{utc}?)?", "####-??-?????:??:##"),
     /** A short name stands for several zones: DuckDB takes BST for Bangladesh. */
     TIMESTAMPTZ(
-            "{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT|[CEMW]ET)|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?", "####-*#"),
+            "{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT|[CEMW]ET|UCT|[HJ]ST|[CE]AT|PRC|RO[CK]|GB|NZ|Cuba|Iran|(GB-)?Eire|Zulu|W-SU|NZ-CHAT)"
+                    + "|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?",
+            "####-*#"),
     INTERVAL("[^:]*({time})?", "??:??:##");
 
     /** For SQL that runs as the user wrote it, where the operand can be of any type. Every database has it. */

@@ -33,7 +33,8 @@ final class WrittenCasts {
     }
 
     /** The query with the operand of each explicit cast guarded. Columns without a name of their own get another. */
-    static String guarded(Session session, String query, int line) {
+    static String guarded(Session session, String written, int line) {
+        String query = TimeGuards.withWholeUnits(written);
         WrittenCasts casts = new WrittenCasts(query);
         for (JsonNode cast : castsIn(session, query, line)) {
             formOf(cast.path("type_expr")).ifPresent(whole -> casts.guard(cast, whole));

@@ -93,8 +93,24 @@ class TextCastsTest {
             strptime(s, '%d/%m/%Y')         | 04/01/27                | four digits
             strptime(trim(s), '%d/%m/%Y')   | 04/01/27                | four digits
             strptime(@, '%d/%m/%Y')         | 04/01/27                | four digits
+            year(strptime(@, '%d/%m/%Y'))   | 04/01/27                | four digits
+            strptime(s, '%d/%m/%Y %z')      | 04/01/27 +0100          | four digits
+            strptime(s, ['%d/%m/%Y'])       | 04/01/27                | four digits
+            strptime(s, '%Y %Z')            | 2027 BST                | Europe/London
+            hour(strptime(@, ['%Y %Z']))    | 2027 ist                | Europe/London
+            moment AT TIME ZONE s           | BST                     | Europe/London
+            hour('2027-01-04'::TIMESTAMP AT TIME ZONE @) | BST        | Europe/London
+            moment + INTERVAL (s) HOUR      | 1.25                    | lose its fraction
+            moment + INTERVAL (@::DOUBLE * 1) DAY | 1.25              | lose its fraction
+            s = 3                           | 2.60                    | cannot hold
+            trim(s) IN (3, 4)               | 3.40                    | cannot hold
+            t.s = 2.5                       | 2.54                    | cannot hold
+            nullif(s, 3)                    | 26e-1                   | cannot hold
+            (SELECT count(*) FROM t a JOIN range(5) ON a.s = range) | 2.60 | cannot hold
+            (SELECT count(*) FROM t JOIN range(5) r(s) USING (s))   | 2.60 | cannot hold
             s::BIGINT                       | 1.23457E+17             | last digits
             moment + INTERVAL @ HOUR        | 1.5                     | lose its fraction
+            moment + INTERVAL 0.5 DAY       | x                       | lose its fraction
             moment + INTERVAL (0.5) DAY     | x                       | lose its fraction
             moment::DATE < @                | 2027-01-04 10:00        | cannot hold
             @ <= moment::DATE               | 2027-01-04T00:00:00.5   | cannot hold
@@ -115,6 +131,17 @@ class TextCastsTest {
             year(strptime(s, '%d/%m/%y'))                              | 04/01/27                          | 2027
             s::BIGINT                                                  | 1.5E+10                           | 15000000000
             epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-01-04 10:00:00 CET           | 9
+            year(try_strptime(@, ['%d/%m/%Y', '%d/%m/%y']))            | 04/01/27                          | 2027
+            year(strptime(s, '%%Y %y'))                                | %Y 27                             | 2027
+            year(strptime(unnest([s]), '%Y'))                          | 2027                              | 2027
+            epoch(strptime(s, '%Y %H %Z'))::BIGINT % 86400 // 3600     | 2027 10 CET                       | 9
+            epoch(moment AT TIME ZONE s)::BIGINT % 86400 // 3600       | EST5EDT                           | 20
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-01-04 10:00:00 JST           | 1
+            hour(moment + INTERVAL (s) HOUR)                           | 2.0                               | 17
+            hour(moment + INTERVAL (unnest([s])) HOUR)                 | 2.0                               | 17
+            s = 3 AND s IN (3, 4) AND s = 3.0                          | 3.00                              | true
+            s::INT = 3 AND CAST(trim(s) AS INT) = 3                    | 2.60                              | true
+            CAST(s AS INT) = 3 AND trim(s)::INT = 3                    | 2.60                              | true
             s::BIGINT                                                  | 1.5E+3                            | 1500
             second(moment + INTERVAL @ SECOND)                         | 1.5                               | 2
             minute(moment + INTERVAL @ HOUR + INTERVAL '1.5 hours')    | 2.0                               | 45

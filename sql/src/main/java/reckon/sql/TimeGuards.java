@@ -1,0 +1,72 @@
+package reckon.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Macros that keep DuckDB's functions of time from misreading an argument. Every database has them, so they hold in
+ * plans, in constants that are computed during binding, and in SQL that runs as it is written. Like {@link WholeText}, they
+ * give a bad argument a prefix on which the function itself fails.
+ */
+final class TimeGuards {
+    /** The functions that macros hide. A plan has their guards already. */
+    static final Set<String> HIDDEN = Set.of("strptime", "try_strptime", "timezone");
+
+    static final String LONG_UNITS = "(minute|hour|day|week|month|quarter|year|decade|centur|millenn)\\w*";
+
+    /** Each means other zones to other people, or has a summer time that its name denies. */
+    private static final String SHORT_ZONES = "(?i)(^|[^a-z/_])(ACT|AET|AGT|ART|AST|BET|BST|CNT|CST|CTT|ECT|EST|IET|IST"
+            + "|MIT|MST|NET|NST|PLT|PNT|PRT|PST|SST|VST)($|[^a-z/_0-9])";
+
+    private static final String IS_SHORT_ZONE = "system.main.regexp_matches(t, '" + SHORT_ZONES + "')";
+    private static final String BAD_ZONE = "'(an ambiguous zone; use one such as Europe/London) ' || t";
+    private static final String YEAR = "system.main.year(system.main.try_strptime(t, f))";
+    private static final String IS_SHORT_YEAR =
+            "%1$s < 100 AND NOT system.main.contains(t, system.main.printf('%%04d', %1$s))".formatted(YEAR);
+    private static final String HAS_SHORT_ZONE = "system.main.contains(CAST(f AS VARCHAR), '%Z') AND " + IS_SHORT_ZONE;
+    private static final String TEXT = "CASE WHEN " + HAS_SHORT_ZONE + " THEN " + BAD_ZONE + " WHEN " + IS_SHORT_YEAR
+            + " THEN '(no year of four digits; use %y) ' || t ELSE t END";
+    private static final String OTHER_FORMATS =
+            "system.main.list_filter(\"as list\"(f), lambda one: NOT system.main.contains(system.main.replace(one, '%%', ''), '%Y'))";
+
+    static final List<String> MACROS = List.of(
+            "CREATE MACRO \"as list\"(f VARCHAR) AS [f], (f) AS f",
+            parser("strptime"),
+            parser("try_strptime"),
+            "CREATE MACRO timezone(v) AS system.main.timezone(v), (t, v) AS system.main.timezone(t, v), (t VARCHAR, v) AS"
+                    + " system.main.timezone(CASE WHEN " + IS_SHORT_ZONE + " THEN " + BAD_ZONE + " ELSE t END, v)",
+            """
+            CREATE MACRO "whole units"(n) AS \
+            CASE WHEN system.main.abs(n::DOUBLE - system.main.trunc(n::DOUBLE)) > 1e-9 \
+            THEN CAST('(INTERVAL would lose its fraction; use trunc, or a smaller unit) ' || n AS DOUBLE) \
+            ELSE n::DOUBLE END""");
+
+    private TimeGuards() {}
+
+    /** DuckDB takes 27 for a year of {@code %Y}. In a list, the other formats then get their turn. */
+    private static String parser(String function) {
+        return """
+                CREATE MACRO %1$s(t, f) AS system.main.%1$s(t, f), (t VARCHAR, f) AS \
+                CASE WHEN system.main.len(%3$s) > 0 AND %4$s AND NOT (%5$s) \
+                THEN system.main.%1$s(t, CASE WHEN system.main.len(%3$s) > 0 THEN %3$s ELSE "as list"(f) END) \
+                ELSE system.main.%1$s(%2$s, f) END""".formatted(function, TEXT, OTHER_FORMATS, IS_SHORT_YEAR, HAS_SHORT_ZONE);
+    }
+
+    /** The SQL with a guard in each {@code INTERVAL (n) HOUR}. The parser itself cuts that number, so no macro can step in later. */
+    static String withWholeUnits(String text) {
+        Fragment sql = new Fragment(text, Lexer.tokens(text));
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int open = 1; open < sql.size(); open++) {
+            if (sql.at(open - 1).is("interval") && sql.at(open).is("(")) {
+                int close = sql.closing(open);
+                if (sql.at(close + 1).name().matches(LONG_UNITS)
+                        && !sql.slice(open, close + 1).text().matches("\\(-?\\d+\\)")) {
+                    edits.add(new Fragment.Edit(open, open, "(\"whole units\"(("));
+                    edits.add(new Fragment.Edit(close, close, ")))"));
+                }
+            }
+        }
+        return edits.isEmpty() ? text : sql.text(edits);
+    }
+}
