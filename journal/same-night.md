@@ -108,6 +108,26 @@ asks it for a key many times, the run is no roll-up.
 
 A large source that is rewritten and then read by other columns leaves only its count of rows. An equal count is refused.
 
+## When the samples cannot tell
+
+Two cases still billed twice on real processes: new rates in a table that is nearly one-to-one with the events or has 20 versions of each key, and
+100 of 400,000 rows in a rewritten file. Where both pipelines read a variable and it has one value, the run is not the next night, so
+the burden is reversed: it passes only if something shows other events.
+
+| Evidence that the largest source is the events | Verdict |
+|---|---|
+| Another count of rows | Two batches can have one count, and new rates can come with a new customer. Not built |
+| The side of a left join | Customers are also kept without events. Not built |
+| **A sampled column of ids or times has other values** | Built. Decimals and floats do not count. Alone it refuses a pipeline that reads only customer and weight |
+| **It repeats key and version more than its partner does** | Built, as `PossibleEvents`. The version is whatever the SQL orders, takes the greatest of, or compares across a join |
+
+At first a filter's columns counted as the version, and a second batch under `seen::DATE = day` was refused: key and time never repeat, and the scan
+gives no column that only its filter reads. Filters are now applied to the planner's sample instead, which also finds `WHERE latest`.
+
+A part is refused when fewer than three of its rows fall within the other's sample. That also refuses a tiny batch of other events, which `--again` lets through.
+Without a variable the same rule would refuse a quiet next night. Keeping all 2,048 hashes in the warehouse would only move the limit 16 times lower, since the tasks
+report no more, and would need a new format of the record. It was not built. The rule is in the ledger, and holds only for runs that were admitted with it, so older logs replay alike.
+
 ## A repeated key: hashes of what was read
 
 | Option | Verdict |

@@ -94,6 +94,16 @@ final class Twins {
             if (deed.isPresent() && (night.billsAgain(earlier) || rival.digest().equals(night.formerDigest()))) {
                 return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), deed.get())));
             }
+            Optional<String> doubt = deed.flatMap(_ -> night.doubtAbout(earlier));
+            if (doubt.isPresent()) {
+                return Optional.of(new Refused(
+                        Reason.ALREADY_BILLED,
+                        "This night is already billed, as far as can be told: key '%s' %s for the same variables, and %s."
+                                        .formatted(rival.key(), deed.orElseThrow(), doubt.get())
+                                + WAYS_ON.formatted(rival.key())
+                                + " If these are other events, give --again too, or let the pipeline read a variable"
+                                + " that names the batch."));
+            }
         }
         return Optional.empty();
     }

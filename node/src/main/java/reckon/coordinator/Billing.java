@@ -32,6 +32,7 @@ import reckon.plan.night.Night;
 import reckon.plan.night.RowSample;
 import reckon.planner.Planned;
 import reckon.planner.estimate.Lookup;
+import reckon.planner.estimate.PossibleEvents;
 import reckon.planner.rewrite.LeavesOutBilled;
 import reckon.planner.rewrite.NumberedColumns;
 import reckon.planner.rewrite.PickedDay;
@@ -96,10 +97,11 @@ final class Billing {
                 .toList());
         if (drawsNumbers() || leavesOutBilled) {
             List<Source> read = ReadFields.of(planning.pipeline());
-            bySize.stream()
+            List<Integer> inputs = bySize.stream()
                     .filter(index -> !sources.get(index).spec().published())
                     .limit(SAMPLED_SOURCES)
-                    .forEach(index -> sample(index, read.get(index), planning));
+                    .toList();
+            inputs.forEach(index -> sample(index, read.get(index), inputs, planning));
         }
     }
 
@@ -200,7 +202,7 @@ final class Billing {
                 && Lookup.servesManyRows(bySize.getFirst(), planning.pipeline(), planning.statistics());
     }
 
-    private void sample(int index, Source read, Planning planning) {
+    private void sample(int index, Source read, List<Integer> inputs, Planning planning) {
         Source source = sources.get(index);
         boolean small = isWithin(1, source);
         Optional<Lookup> lookup = sampled.isEmpty() && isWithin(REFERENCE_FACTOR, source)
@@ -231,6 +233,10 @@ final class Billing {
                 hashOf(List.of(source.spec().options(), text ? request.timeZone() : "")),
                 source.rows(),
                 lookup.map(Lookup::by).orElse(null),
+                sampled.isEmpty() && !variables.isEmpty()
+                        ? PossibleEvents.among(
+                                inputs.subList(1, inputs.size()), index, planning.pipeline(), planning.statistics())
+                        : null,
                 small ? null : RowSampler.filesOf(source),
                 RowSample.NONE));
     }

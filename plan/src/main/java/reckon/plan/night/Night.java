@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,8 @@ public record Night(
      * @param reading a hash of what turns its bytes into values, such as a format of dates
      * @param rows exact for Parquet; an estimate for CSV
      * @param lookedUpBy the index of a smaller source that picks a few of its rows by their keys
+     * @param possibleEvents the indexes of smaller sources whose reference table it may be. Null unless it is the largest
+     *     and the pipeline reads a variable, and before release 0.4.0, whose commits must replay as they were decided.
      * @param files of its rows, each known only by its file's fingerprint and its place there; for a large source
      */
     public record Billed(
@@ -65,6 +68,7 @@ public record Night(
             String reading,
             @Nullable Long rows,
             @Nullable Integer lookedUpBy,
+            @Nullable List<Integer> possibleEvents,
             @Nullable Sketch files,
             RowSample sample) {
         private boolean mostlyShares(Billed other) {
@@ -138,6 +142,7 @@ public record Night(
                         billed.reading(),
                         billed.rows(),
                         billed.lookedUpBy(),
+                        billed.possibleEvents(),
                         billed.files(),
                         samples.apply(billed)))
                 .toList();
@@ -148,6 +153,50 @@ public record Night(
     /** A pipeline that leaves out what is billed means to bill no row twice, whatever night it is for. */
     public boolean billsAgain(Night earlier) {
         return repeats(earlier) || (!leavesOut.isEmpty() && sharesSomeRowsWith(earlier));
+    }
+
+    /**
+     * Why it may bill the earlier one's rows, though the samples do not show that. Only where a variable that both read
+     * says that it is not the next night.
+     */
+    public Optional<String> doubtAbout(Night earlier) {
+        if (sources.isEmpty()
+                || earlier.sources.isEmpty()
+                || !leavesOut.isEmpty()
+                || !agreesWith(earlier)
+                || Collections.disjoint(variables.keySet(), earlier.variables.keySet())) {
+            return Optional.empty();
+        }
+        Billed largest = sources.getFirst();
+        List<Integer> possibleEvents = largest.possibleEvents();
+        if (possibleEvents == null || picksOtherRowsThan(earlier)) {
+            return Optional.empty();
+        }
+        return sources.stream()
+                .filter(billed -> possibleEvents.contains(billed.source()) && earlier.hasRowsOf(billed))
+                .filter(_ -> !earlier.hasRowsOf(largest)
+                        && earlier.sources.stream()
+                                .noneMatch(former ->
+                                        largest.sample().hasOtherIdsThan(former.sample()) && largest.isKindOf(former)))
+                .findFirst()
+                .map(same ->
+                        "%s has mostly the same rows, and nothing shows that %s holds other events rather than new rates"
+                                .formatted(same.name(), largest.name()))
+                .or(() -> unmatchedSliverOf(earlier)
+                        .or(() -> earlier.unmatchedSliverOf(this))
+                        .map("one of the two has too few rows of %s to show that they are other rows"::formatted));
+    }
+
+    private Optional<String> unmatchedSliverOf(Night larger) {
+        return sliverOf(larger, SLIVER)
+                .filter(own -> !own.sample()
+                        .showsOtherRowsThan(larger.sources.getFirst().sample()))
+                .map(Billed::name);
+    }
+
+    /** One growing folder, from which a date in the SQL or the clock picks the night. */
+    private boolean picksOtherRowsThan(Night earlier) {
+        return !selectsAs(earlier) && sources.getFirst().selectsOtherRows(earlier.sources.getFirst());
     }
 
     /** A largest source that is mostly the same may be the customers, and then the other sources tell. */
@@ -180,8 +229,7 @@ public record Night(
         if (sources.isEmpty() || earlier.sources.isEmpty()) {
             return !covers.isEmpty();
         }
-        // One growing folder, from which a date in the SQL or the clock picks the night.
-        if (!selection.equals(earlier.selection) && sources.getFirst().selectsOtherRows(earlier.sources.getFirst())) {
+        if (picksOtherRowsThan(earlier)) {
             return false;
         }
         if (correctsReferenceTableOf(earlier)) {
@@ -218,12 +266,14 @@ public record Night(
             return Optional.empty();
         }
         return sliverOf(earlier, SLIVER)
+                .map(own -> new Unequal(own.source(), Objects.requireNonNull(own.rows())))
                 .or(() -> earlier.sliverOf(this, FORMER_SLIVER)
                         .filter(_ -> selectsAs(earlier))
-                        .map(sliver -> new Unequal(sources.getFirst().source(), sliver.fewerRows())));
+                        .map(sliver ->
+                                new Unequal(sources.getFirst().source(), Objects.requireNonNull(sliver.rows()))));
     }
 
-    private Optional<Unequal> sliverOf(Night larger, int factor) {
+    private Optional<Billed> sliverOf(Night larger, int factor) {
         return larger.sources.stream()
                 .limit(1)
                 .flatMap(largest -> sources.stream()
@@ -231,8 +281,7 @@ public record Night(
                         .limit(1)
                         .filter(own ->
                                 own.rows() != null && largest.rows() != null && factor * own.rows() <= largest.rows()))
-                .findFirst()
-                .map(own -> new Unequal(own.source(), Objects.requireNonNull(own.rows())));
+                .findFirst();
     }
 
     private boolean agreesWith(Night earlier) {

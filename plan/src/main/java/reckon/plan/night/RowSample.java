@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,16 @@ public record RowSample(
     /** Between the keys for each row of a reference table, 1, and the most that events have beside one, 0.5. */
     private static final double LEAST_KEYS_PER_ROW = 0.75;
 
+    /** An id or a time has a value for every few rows. */
+    private static final int ROWS_PER_ID = 8;
+
+    private static final Pattern AMOUNT = Pattern.compile("\\b(DECIMAL\\(.*\\)|DOUBLE|FLOAT)$");
+
+    /** Whether the text ends with a type that a rate could have, and an id would not. */
+    public static boolean isAmount(String type) {
+        return AMOUNT.matcher(type).find();
+    }
+
     static RowSample union(List<RowSample> samples) {
         return new RowSample(
                 unionOf(samples, RowSample::whole),
@@ -77,6 +88,24 @@ public record RowSample(
                         >= (keys.estimate() >= 2 * askingRows ? LEAST_KEYS_PER_VERSION : LEAST_KEYS_PER_ROW)
                                 * whole.estimate()
                 && keys.overlap(other.keys).isMost();
+    }
+
+    /** Whether a column of ids or times has mostly other values, which new rates would not bring. */
+    boolean hasOtherIdsThan(RowSample other) {
+        double rows =
+                scanned.values().stream().mapToDouble(Sketch::estimate).max().orElse(0);
+        SortedMap<String, Sketch> ids = new TreeMap<>(columns);
+        ids.entrySet()
+                .removeIf(column -> isAmount(column.getKey())
+                        || ROWS_PER_ID * column.getValue().estimate() < rows);
+        return overlaps(ids, other.columns, LEAST_VALUES).stream().anyMatch(Overlap::isLittle);
+    }
+
+    /** Whether enough rows can be compared to show that most are not the other's. */
+    boolean showsOtherRowsThan(RowSample other) {
+        Overlap rows = overlap(other);
+        return (rows.compared() > 0 && rows.isLittle())
+                || !sharesWhatIsRead(other).orElse(true);
     }
 
     /** Whether the samples have nothing by which the two could be told apart. */
