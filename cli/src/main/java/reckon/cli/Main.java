@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "reckon",
         description = "Runs batch SQL pipelines on a cluster, and publishes their tables whole or not at all.",
-        version = "Reckon 0.3.0",
+        version = "Reckon 0.4.0",
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:done",
