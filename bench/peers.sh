@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times Reckon, hand-tuned DuckDB and hand-tuned Spark in turn on the same cores, and checks every output.
+# Times Reckon and hand-tuned Polars, DuckDB and Spark in turn on the same cores, and checks every output.
 # Needs Linux, micromamba and Maven. DIR keeps the peers and the night for the next call.
 #
 #   bench/peers.sh DIR [main|hard|csv]
@@ -10,7 +10,7 @@ set -euo pipefail
 : "${EVENTS:=200000000}" "${SEED:=$RANDOM}" "${ROUNDS:=3}" "${RUNS:=3}" "${FIRST_CORE:=0}" "${CORES:=8}"
 night=${2:-main}
 case $night in
-  main) format=parquet pipeline=settlement options=() engines='reckon duckdb comet' ;;
+  main) format=parquet pipeline=settlement options=() engines='reckon polars duckdb comet' ;;
   hard) format=parquet pipeline=hard options=(--hard) engines='reckon spark comet' ;;
   csv) format=csv pipeline=settlement options=(--format csv) engines='reckon spark comet' ;;
   *) echo "the night is main, hard or csv" >&2 && exit 2 ;;
@@ -31,7 +31,7 @@ time_peer() {
   shift
   out=$(mktemp -d -p "$folder")
   JAVA_HOME=$folder/env/lib/jvm PATH=$folder/env/bin:$PATH taskset -c "$FIRST_CORE-$((FIRST_CORE + CORES - 1))" \
-    python "$bench/peers/$script" "$data/input" "$out" --runs "$RUNS" "$@" 2>"$out/log" ||
+    python -B "$bench/peers/$script" "$data/input" "$out" --runs "$RUNS" "$@" 2>"$out/log" ||
     { tail -n 20 "$out/log" && return 1; }
   for run in "$out"/run-*; do
     "$reckon" compare "$data/$pipeline-expected" "$run"
@@ -46,6 +46,7 @@ time_engine() {
       "$reckon" bench --events "$EVENTS" --seed "$SEED" --dir "$folder" --workers $((CORES / 2)) --slots 2 \
         --cores "$CORES" --first-core "$FIRST_CORE" --runs "$RUNS" ${options[@]+"${options[@]}"}
       ;;
+    polars) time_peer frames.py ;;
     duckdb) time_peer duck.py ;;
     spark) time_peer spark.py --night "$night" ;;
     comet) time_peer spark.py --night "$night" --comet "$comet_jar" ;;
