@@ -14,11 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 class RandomPipelinesTest {
     private static final int USUAL_SEEDS = 200;
 
-    /** A variance, a sum of fractions, a moved filter whose TRY was inlined down to constants, and NaN beside next_number. */
+    /**
+     * A variance, a sum of fractions, a moved filter whose TRY was inlined down to constants, NaN beside next_number, and
+     * tiles of equal intervals.
+     */
     @Test
     void seedsThatOnceFailedPass(@TempDir Path folder) throws InterruptedException, ExecutionException {
         Campaign campaign = Campaign.run(
-                List.of(611_321L, 703_996L, 720_031L, 3_201_089L, 3_300_247L, 3_300_544L, 3_301_228L), 1, folder);
+                List.of(611_321L, 703_996L, 720_031L, 3_201_089L, 3_300_247L, 3_300_544L, 3_301_228L, 4_202_272L),
+                1,
+                folder);
         assertThat(campaign.faults()).isEmpty();
         assertThat(campaign.skipped()).isZero();
     }

@@ -74,6 +74,19 @@ class SpreadWindowTest {
         assertThat(run.mostRowsInOneTask()).isLessThanOrEqualTo(3L * ROWS / 16);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"['-0.0', '0'][1 + id % 2]::DOUBLE", "['1 month', '30 days'][1 + id % 2]::INTERVAL"})
+    void rowsThatDifferOnlyInTheirFormGetThePlacesThatOneTaskGives(String value) {
+        String sql = """
+                CREATE TABLE result AS
+                SELECT x::VARCHAR AS form, ntile(2) OVER (ORDER BY x) AS half
+                FROM (SELECT %s AS x FROM read_parquet('t/*.parquet'))""".formatted(value);
+        InProcess.Run spread = engine.run(sql, SPREAD);
+
+        assertThat(spread.uses(Rel.AssignRange.class)).isTrue();
+        engine.assertSameRows(engine.run(sql, SPREAD.withRowsPerTask(2 * ROWS)), spread);
+    }
+
     static Stream<String> slidingWindows() {
         String time = "TIMESTAMP '2027-01-01' + to_hours(id * 7)";
         List<String> calls = List.of(

@@ -57,12 +57,27 @@ final class SpreadWindow {
         if (early.isPresent()) {
             return place(input, input, order, Cuts.ofSample(context, early.get(), order, ranges), what);
         }
-        // With the sending task last in the order, a cut can part even identical rows.
-        Column task = graph.column("task", Type.INTEGER);
-        List<SortKey> withTask = Lists.join(order, List.of(SortKey.ascending(task)));
-        Rows tagged =
-                graph.map(input, rows -> Rel.Project.extend(rows, List.of(new Assignment(task, new Expr.TaskIndex()))));
-        return place(input, tagged, withTask, Cuts.of(context, tagged, withTask, ranges), what);
+        List<Assignment> tags = tags(SortKey.columnsOf(order));
+        List<SortKey> withTags = Lists.join(order, Lists.map(tags, tag -> SortKey.ascending(tag.column())));
+        Rows tagged = graph.map(input, rows -> Rel.Project.extend(rows, tags));
+        return place(input, tagged, withTags, Cuts.of(context, tagged, withTags, ranges), what);
+    }
+
+    /**
+     * With the sending task last in the order, a cut can part even identical rows. Rows that are equal but look different
+     * must keep the order that one task gives them: signs come before the task, and with other such values it is left out.
+     */
+    private List<Assignment> tags(List<Column> ordered) {
+        List<Column> hiding = Lists.filter(ordered, column -> column.type().hidesDifferences());
+        if (!hiding.stream().allMatch(column -> column.type().isFloatingPoint())) {
+            return List.of();
+        }
+        List<Assignment> signs = Lists.map(
+                hiding,
+                column -> new Assignment(
+                        graph.column("positive", Type.BOOLEAN),
+                        new Expr.Not(Expr.call("signbit", Type.BOOLEAN, column.ref()))));
+        return Lists.join(signs, List.of(new Assignment(graph.column("task", Type.INTEGER), new Expr.TaskIndex())));
     }
 
     private Rows place(Rows input, Rows tagged, List<SortKey> order, Rows cuts, String what) {
