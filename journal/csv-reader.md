@@ -115,7 +115,7 @@ up to the comma. The last gave 7%, but lost it to the branch that semicolons nee
 
 `ByteMasks` then moved the search into loops over 8 KiB that the compiler can vectorise, and delimiters are marked twelve at a time without a branch.
 The splitter alone, in MB/s of thread time on a loaded machine, two tries: 2,082 and 1,868 became 3,094 and 2,012 with AVX-512, and 1,655 and 1,360 became
-1,629 and 1,887 with AVX2. The [whole night](../docs/benchmarks.md#against-release-020) showed no gain with AVX2, and this change was not timed apart from others. It [was replaced](csv-speed.md).
+1,629 and 1,887 with AVX2. The [whole night](speed.md#release-030-against-020) showed no gain with AVX2, and this change was not timed apart from others. It [was replaced](csv-speed.md).
 
 ## Files as people save them
 

@@ -138,9 +138,48 @@ On the Zen 5 the first run's median was 9.4 s, where `69d87e4` had once taken 6.
 three rounds each with seed 41377, and every output was right. The first runs took 7.99, 8.06 and 8.32 s at `69d87e4`, and 7.79, 8.23 and
 7.29 s at `8312f94`. The fixes are not the cause.
 
+## Release 0.3.0 against 0.2.0
+
+200 million events on 8 cores of a Zen 3, in seconds. Side by side means up to four benchmarks at once on one machine.
+
+**On one machine 0.3.0 was slower than 0.2.0 (`345c739`).** The two took turns, each time on a fresh cluster. Every output
+equalled the reference's. Each commit below had a machine of its own.
+
+| Commit, seed | Night | Run | 0.2.0 | That commit |
+|---|---|---|---|---|
+| `f5cd793`, 41177 | Parquet | First | 6.68, 6.80, 6.73 | 7.25, 7.08, 7.12 |
+| | | Second | 5.07, 5.39, 5.71 | 6.30, 5.67, 5.75 |
+| | CSV | First | 11.32, 11.84, 11.40 | 11.64, 12.37, 12.49 |
+| | | Second | 8.98, 9.69, 8.87 | 9.52, 10.62, 9.58 |
+| `0fe06b8`, 41177, side by side | Parquet | First | 11.24, 10.10, 9.44, 8.91, 8.49, 7.90 | 11.65, 11.80, 10.52, 9.05, 8.84, 8.95 |
+| | | Second | 8.64, 8.75, 7.68, 7.28, 7.02, 6.76 | 9.36, 10.42, 9.34, 7.96, 8.56, 8.70 |
+| `d9a16d1`, 68203, on a busy host | Parquet | First | 6.03, 8.18, 8.09, 6.06 | 10.83, 10.61, 10.63, 9.95 |
+| | | Second | 4.75, 6.58, 5.87, 4.79 | 5.65, 7.35, 7.12, 7.50 |
+| | | Third | 4.66, 6.30, 6.28, 4.90 | 5.20, 7.31, 6.64, 7.22 |
+| | CSV | First | 10.87, 13.65, 14.02, 11.43 | 12.65, 17.83, 12.89, 15.87 |
+| | | Second | 8.93, 8.63, 11.53, 8.95 | 10.56, 11.62, 10.12, 13.57 |
+| | | Third | 8.43, 8.89, 11.15, 8.33 | 11.80, 13.37, 9.33, 13.57 |
+| `c4bf66a`, 90412 | Parquet | First | 8.16, 7.25, 7.96 | 8.60, 9.36, 9.33 |
+| | CSV | First | 12.10, 12.57, 12.80 | 14.20, 14.73, 14.67 |
+
+By the medians, `f5cd793` took 6 to 9% longer, and the first runs of `c4bf66a`, the latest, 17% longer on both nights.
+Profiles show more garbage collection and compiling, and the samples and hashes of the input.
+`d9a16d1` has a new CSV splitter, but its workers also [raced two Snappy decoders](../journal/sparse-snappy.md) as they started, which they no longer do.
+
+## Release 0.4.0 against the peers
+
+We aimed at 2.5 times the speed of Polars and DuckDB, and reached [1.5 and 1.4](../docs/benchmarks.md). That aim is 2.5 s for a later run, or 20 CPU seconds
+on 8 cores that never idle. The run takes 4.5 s and 29 CPU seconds, and 0.3 s of it pass outside the cluster.
+
+`bench/peers/frames.py` is a terse Polars script rewritten for reading, with the same operations. To see that this did not slow the peer, the script also ran once in each
+round, with right output: 6.99, 6.64 and 8.16 s for the whole process, against first runs of 6.80, 6.77 and 7.03 s without Python's start.
+
+The Parquet first run tied with 0.2.0's on one machine and won by 12% on the next. In the one round that it lost, the virtual cores waited 6.9 s for the host's over both nights, against
+1.2 s in its other two. But 0.2.0's rounds there waited 4.7 to 7.8 s, so that is no reason to set the round aside.
+
 ## Earlier figures
 
-Medians of the main job in seconds, first run and later runs. The machines' processors were not recorded, and DuckDB did not change, so
+Medians of the main job in seconds, first run and later runs. The first three machines' processors were not recorded, and DuckDB did not change, so
 its column shows their speed.
 
 | Commit | Reckon | DuckDB | Spark with Comet | Warm ratio to Comet |
@@ -148,6 +187,10 @@ its column shows their speed.
 | `099675f` | 7.5, 6.2 | 8.4, 7.5 | 26.5, 17.7 | 2.9 |
 | `a5b9074` | 6.55, 5.2 | 6.95, 6.6 | 24.3, 17.9 | 3.4 |
 | `69d87e4` | 6.5, 5.4 | 7.4, 6.7 | 25.8, 17.6 | 3.3 |
+| `8312f94`, Zen 3 | 8.5, 6.8 | 9.5, 9.4 | 30.7, 21.8 | 3.2 |
+| `8312f94`, Zen 5 | 9.4, 5.9 | 8.8, 7.9 | 29.7, 19.0 | 3.2 |
+
+On that Zen 5 the first run lost to DuckDB's in every round. Of that run, 1.2 to 1.8 s passed outside the cluster, against 0.5 to 0.6 s on the Zen 3; we did not find why.
 
 The other nights of 200 million, three runs each. At `a5b9074` they had only each other for neighbours, and at `69d87e4` up to three.
 
