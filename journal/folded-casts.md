@@ -45,9 +45,13 @@ The first guard of `strptime` was written with the plan, and so missed calls tha
 four digits in the text can be an offset; so each text is parsed twice, at a cost that was not measured. A typed overload for integers in
 `INTERVAL (n) HOUR` failed, as DuckDB does not know the type of an `unnest` when it picks one.
 
+A macro repeats its arguments, so a guard's condition names a number once: `n - trunc(n)` failed on `floor(random() * 5)`. Nor may it use a lambda
+to make a format, which is no constant inside the user's lambda. A typed overload also takes every `unnest` and casts it: one for DATE dropped a timestamp's time.
+
 A text column that is compared with a number raises if the cast would round (`ComparedTexts`). A column has no position in the plan, so the SQL at the cast's
 position tells whether it was written. This guard and that of `1.23457E+17` do not reach `reckon reference`, nor the second a statement that runs whole.
-A text column that is compared with a DATE still loses its time of day.
+A text column that is compared with a DATE still loses its time of day. A text that arrives by a select alias, window, scalar subquery, `unnest` or
+grouping expression has no name to match, so its cast passes for a written one and still rounds.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package reckon.sql;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import reckon.plan.Type;
@@ -14,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 final class CutConstants {
     static final String EXACT_TYPES = "DECIMAL|U?(TINYINT|SMALLINT|INTEGER|BIGINT|HUGEINT)";
 
+    private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "//", "%");
     private static final Pattern FRACTION_OF_A_UNIT = Pattern.compile(
             "(?i)\\s*([('][(' ]*-?\\d*\\.\\d*[1-9]\\d* *[)']+|\\d*\\.\\d*[1-9]\\d*)\\s*" + TimeGuards.LONG_UNITS);
     private static final Pattern TIME_OF_DAY = Pattern.compile("[T ][0:.]*[1-9][\\d:.]*(?<=:[\\d.]{1,12})");
@@ -37,9 +39,10 @@ final class CutConstants {
         }
     }
 
-    /** A text that is compared gets the type of the other side, so that {@code 1 = '1.4'}. */
+    /** A text that is compared or computed with gets the type of the other side, so that {@code 1 = '1.4'}. */
     static void checkComparison(JsonNode node) {
-        if (!Nodes.type(node).startsWith("COMPARE_")) {
+        boolean compares = Nodes.type(node).startsWith("COMPARE_");
+        if (!compares && !ARITHMETIC.contains(Nodes.function(node))) {
             return;
         }
         List<JsonNode> sides = Nodes.list(node, "children");
@@ -52,8 +55,8 @@ final class CutConstants {
                     && cast.path("query_location").canConvertToLong()
                     && cast.path("query_location").equals(constant.path("query_location"));
             if (implicit && !text.isEmpty() && isCut(text, cast, Nodes.type(node), side)) {
-                throw new Refusal(Sql.literal(text) + " is compared as a " + Types.of(cast)
-                        + ", which cannot hold all of it; cast it to the type that is meant");
+                throw new Refusal(Sql.literal(text) + " is " + (compares ? "compared" : "read") + " as a "
+                        + Types.of(cast) + ", which cannot hold all of it; cast it to the type that is meant");
             }
         }
     }

@@ -11,38 +11,66 @@ import java.util.Set;
  */
 final class TimeGuards {
     /** The functions that macros hide. A plan has their guards already. */
-    static final Set<String> HIDDEN = Set.of("strptime", "try_strptime", "timezone");
+    static final Set<String> HIDDEN = Set.of("strptime", "try_strptime", "timezone", "make_timestamptz");
 
-    static final String LONG_UNITS = "(minute|hour|day|week|month|quarter|year|decade|centur|millenn)\\w*";
+    static final String LONG_UNITS =
+            "((minute|hour|day|week|month|quarter|year|decade)s?|centur(y|ies)|millenni(um|a))\\b";
 
     /** Each means other zones to other people, or has a summer time that its name denies. */
     private static final String SHORT_ZONES = "(?i)(^|[^a-z/_])(ACT|AET|AGT|ART|AST|BET|BST|CNT|CST|CTT|ECT|EST|IET|IST"
             + "|MIT|MST|NET|NST|PLT|PNT|PRT|PST|SST|VST)($|[^a-z/_0-9])";
 
-    private static final String IS_SHORT_ZONE = "system.main.regexp_matches(t, '" + SHORT_ZONES + "')";
-    private static final String BAD_ZONE = "'(an ambiguous zone; use one such as Europe/London) ' || t";
-    private static final String YEAR = "system.main.year(system.main.try_strptime(t, f))";
+    /** DuckDB keeps only the hours of {@code UTC+5:30}. */
+    private static final String MINUTES_FROM_UTC = "UTC[-+]\\d\\d?(:\\d*[1-9]|([1-9]\\d|0[1-9])\\b)";
+
+    private static final String IS_BAD_ZONE =
+            "system.main.regexp_matches(t, '" + SHORT_ZONES + "|" + MINUTES_FROM_UTC + "')";
+    private static final String BAD_ZONE = "'(a zone that would be misread; use one such as Europe/London) ' || t";
+    private static final String ZONE = "CASE WHEN " + IS_BAD_ZONE + " THEN " + BAD_ZONE + " ELSE t END";
+    private static final String YEAR = "system.main.year(system.main.try_strptime(t, f)::DATE)";
     private static final String IS_SHORT_YEAR =
             "%1$s < 100 AND NOT system.main.contains(t, system.main.printf('%%04d', %1$s))".formatted(YEAR);
-    private static final String HAS_SHORT_ZONE = "system.main.contains(CAST(f AS VARCHAR), '%Z') AND " + IS_SHORT_ZONE;
-    private static final String TEXT = "CASE WHEN " + HAS_SHORT_ZONE + " THEN " + BAD_ZONE + " WHEN " + IS_SHORT_YEAR
+    private static final String HAS_BAD_ZONE = "system.main.contains(CAST(f AS VARCHAR), '%Z') AND " + IS_BAD_ZONE;
+    private static final String TEXT = "CASE WHEN " + HAS_BAD_ZONE + " THEN " + BAD_ZONE + " WHEN " + IS_SHORT_YEAR
             + " THEN '(no year of four digits; use %y) ' || t ELSE t END";
-    private static final String OTHER_FORMATS =
-            "system.main.list_filter(\"as list\"(f), lambda one: NOT system.main.contains(system.main.replace(one, '%%', ''), '%Y'))";
+    /** Those without a year of four digits. A format must be constant, which a lambda inside the user's lambda is not. */
+    private static final String OTHER_FORMATS = """
+            system.main.regexp_extract_all(\
+            system.main.chr(30) || system.main.list_aggr("as list"(f), 'string_agg', system.main.chr(31) || system.main.chr(30)) \
+            || system.main.chr(31), '\\x1e((?:[^%\\x1f]|%[^YGxc])*)\\x1f', 1)""";
 
     static final List<String> MACROS = List.of(
             "CREATE MACRO \"as list\"(f VARCHAR) AS [f], (f) AS f",
             parser("strptime"),
             parser("try_strptime"),
+            // These would go to TIMESTAMPTZ_NS, which is compared as if the run's zone were UTC.
+            asTimestamp("TIMESTAMP_NS", "v"),
+            asTimestamp("TIMESTAMP_MS", "\"not TIMESTAMP_NS\"(v, v)"),
+            asTimestamp("TIMESTAMP_S", "\"not TIMESTAMP_MS\"(v, v)"),
+            asTimestamp("DATE", "\"not TIMESTAMP_S\"(v, v)"),
+            // An unnest has no type yet and fits any overload, so it gets one that cannot narrow it.
+            "CREATE MACRO \"zonable\"(probe BLOB, v) AS CASE WHEN false THEN NULL::TIMESTAMP ELSE v END,"
+                    + " (probe, v) AS \"not DATE\"(v, v)",
             "CREATE MACRO timezone(v) AS system.main.timezone(v), (t, v) AS system.main.timezone(t, v), (t VARCHAR, v) AS"
-                    + " system.main.timezone(CASE WHEN " + IS_SHORT_ZONE + " THEN " + BAD_ZONE + " ELSE t END, v)",
+                    + " system.main.timezone(" + ZONE + ", \"zonable\"(v, v))",
+            """
+            CREATE MACRO make_timestamptz(micros) AS system.main.make_timestamptz(micros), \
+            (%1$s) AS system.main.make_timestamptz(%1$s), \
+            (%1$s, t) AS system.main.make_timestamptz(%1$s, %2$s)""".formatted("y, mo, d, h, mi, s", ZONE),
+            // Each mention of a random n is a draw of its own, so the condition has only one.
             """
             CREATE MACRO "whole units"(n) AS \
-            CASE WHEN system.main.abs(n::DOUBLE - system.main.trunc(n::DOUBLE)) > 1e-9 \
+            CASE WHEN system.main.abs(n::DOUBLE % 1) > 1e-9 \
             THEN CAST('(INTERVAL would lose its fraction; use trunc, or a smaller unit) ' || n AS DOUBLE) \
             ELSE n::DOUBLE END""");
 
     private TimeGuards() {}
+
+    /** One type a macro, as DuckDB cannot choose among several for a parameter of a macro that is being created. */
+    private static String asTimestamp(String type, String otherwise) {
+        return "CREATE MACRO \"not %1$s\"(probe %1$s, v) AS v::TIMESTAMP, (probe, v) AS %2$s"
+                .formatted(type, otherwise);
+    }
 
     /** DuckDB takes 27 for a year of {@code %Y}. In a list, the other formats then get their turn. */
     private static String parser(String function) {
@@ -50,7 +78,7 @@ final class TimeGuards {
                 CREATE MACRO %1$s(t, f) AS system.main.%1$s(t, f), (t VARCHAR, f) AS \
                 CASE WHEN system.main.len(%3$s) > 0 AND %4$s AND NOT (%5$s) \
                 THEN system.main.%1$s(t, CASE WHEN system.main.len(%3$s) > 0 THEN %3$s ELSE "as list"(f) END) \
-                ELSE system.main.%1$s(%2$s, f) END""".formatted(function, TEXT, OTHER_FORMATS, IS_SHORT_YEAR, HAS_SHORT_ZONE);
+                ELSE system.main.%1$s(%2$s, f) END""".formatted(function, TEXT, OTHER_FORMATS, IS_SHORT_YEAR, HAS_BAD_ZONE);
     }
 
     /** The SQL with a guard in each {@code INTERVAL (n) HOUR}. The parser itself cuts that number, so no macro can step in later. */
@@ -60,7 +88,9 @@ final class TimeGuards {
         for (int open = 1; open < sql.size(); open++) {
             if (sql.at(open - 1).is("interval") && sql.at(open).is("(")) {
                 int close = sql.closing(open);
-                if (sql.at(close + 1).name().matches(LONG_UNITS)
+                Token unit = sql.at(close + 1);
+                if (unit.kind() == Token.Kind.WORD
+                        && unit.name().matches(LONG_UNITS)
                         && !sql.slice(open, close + 1).text().matches("\\(-?\\d+\\)")) {
                     edits.add(new Fragment.Edit(open, open, "(\"whole units\"(("));
                     edits.add(new Fragment.Edit(close, close, ")))"));

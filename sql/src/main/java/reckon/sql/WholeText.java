@@ -15,9 +15,10 @@ enum WholeText {
     TIME("({date}[T\\s]+)?{time}{utc}?", "??:??:##"),
     TIMETZ("({date}[T\\s]+)?{time}({utc}|{offset})?", "??:??:##+##"),
     TIMESTAMP("{word}|{date}([T\\s]+{time}{utc}?)?", "####-??-?????:??:##"),
-    /** A short name stands for several zones: DuckDB takes BST for Bangladesh. */
+    /** A short name stands for several zones: DuckDB takes BST for Bangladesh. It drops the minutes of UTC+5:30. */
     TIMESTAMPTZ(
-            "{word}|{date}(.*[^a-z\\s]|.*\\d\\s*(Z|UTC|GMT|[CEMW]ET|UCT|[HJ]ST|[CE]AT|PRC|RO[CK]|GB|NZ|Cuba|Iran|(GB-)?Eire|Zulu|W-SU|NZ-CHAT)"
+            "{word}|{date}([^U]*[^a-z\\s]|.*UTC[-+]\\d\\d?(:?00)?|"
+                    + ".*\\d\\s*(Z|UTC|GMT|[CEMW]ET|UCT|[HJ]ST|[CE]AT|PRC|RO[CK]|GB|NZ|Cuba|Iran|(GB-)?Eire|Zulu|W-SU|NZ-CHAT)"
                     + "|.*/.*|.*[a-z]{5}|.*[a-z]\\d[a-z]{3})?",
             "####-*#"),
     INTERVAL("[^:]*({time})?", "??:??:##");
@@ -88,8 +89,9 @@ enum WholeText {
 
     /** @param text a VARCHAR that is cheap to repeat */
     String guard(String text) {
+        String usual = Sql.literal(usualForm) + (this == TIMESTAMPTZ ? " AND NOT contains(" + text + ", 'UTC')" : "");
         return "CASE WHEN %1$s GLOB %2$s THEN %1$s WHEN regexp_full_match(%1$s, %3$s) THEN %1$s ELSE %4$s || %1$s END"
-                .formatted(text, Sql.literal(usualForm), Sql.literal(pattern), Sql.literal(complaint()));
+                .formatted(text, usual, Sql.literal(pattern), Sql.literal(complaint()));
     }
 
     /** What follows the operand in a call of {@link #MACRO}. */

@@ -108,6 +108,18 @@ class TextCastsTest {
             nullif(s, 3)                    | 26e-1                   | cannot hold
             (SELECT count(*) FROM t a JOIN range(5) ON a.s = range) | 2.60 | cannot hold
             (SELECT count(*) FROM t JOIN range(5) r(s) USING (s))   | 2.60 | cannot hold
+            strptime(s, '%x')               | 27-01-04                | four digits
+            list_transform([s], x -> strptime(x, '%d/%m/%Y')) | 04/01/27 | four digits
+            moment AT TIME ZONE s           | UTC+5:30                | Europe/London
+            moment AT TIME ZONE @           | UTC+0530                | Europe/London
+            strptime(s, '%Y %Z')            | 2027 UTC-03:30          | Europe/London
+            s::TIMESTAMPTZ                  | 2027-01-04 10:00:00 UTC+5:30 | Europe/London
+            make_timestamptz(2027, 7, 4, 10, 0, 0, s) | BST           | Europe/London
+            year(moment) + @                | 2.6                     | cannot hold
+            (SELECT count(*) FROM t JOIN (SELECT 3 AS s) USING (s))   | 2.60 | cannot hold
+            (SELECT count(*) FROM (SELECT 3 AS s) JOIN t USING (s))   | 2.60 | cannot hold
+            (SELECT max(s) FROM (SELECT day(moment) - 1 AS s FROM t) JOIN t USING (s)) | 2.60 | cannot hold
+            (SELECT count(*) FROM (SELECT @ AS s) JOIN (SELECT 3 AS s) USING (s)) | 2.60 | cannot hold
             s::BIGINT                       | 1.23457E+17             | last digits
             moment + INTERVAL @ HOUR        | 1.5                     | lose its fraction
             moment + INTERVAL 0.5 DAY       | x                       | lose its fraction
@@ -142,6 +154,28 @@ class TextCastsTest {
             s = 3 AND s IN (3, 4) AND s = 3.0                          | 3.00                              | true
             s::INT = 3 AND CAST(trim(s) AS INT) = 3                    | 2.60                              | true
             CAST(s AS INT) = 3 AND trim(s)::INT = 3                    | 2.60                              | true
+            list_transform([s], x -> year(strptime(x, '%d/%m/%Y')))[1] | 04/01/2027                        | 2027
+            [year(try_strptime(x, ['%Y', '%y'])) FOR x IN [s]][1]      | 27                                | 2027
+            [[year(strptime(y, '%y')) FOR y IN x] FOR x IN [[s]]][1][1] | 27                               | 2027
+            year(strptime(s, '%x'))                                    | 2027-01-04                        | 2027
+            (SELECT max(year(moment + INTERVAL (floor(random() * 5)) DAY)) FROM t, range(99)) | x          | 2027
+            (SELECT day(days_late) FROM (SELECT INTERVAL (concat(s, ' days')) days_late FROM t)) | 3       | 3
+            (SELECT day(days) FROM (SELECT INTERVAL (concat(s, ' days')) "days" FROM t)) | 3               | 3
+            epoch(moment AT TIME ZONE s)::BIGINT % 86400 // 3600       | UTC+0500                          | 10
+            epoch(s::TIMESTAMPTZ)::BIGINT % 86400 // 3600              | 2027-01-04 10:00:00 UTC+05:00     | 5
+            epoch(make_timestamptz(2027, 7, 4, 10, 0, 0, s))::BIGINT % 86400 // 3600 | Europe/London       | 9
+            make_timestamptz(1970, 1, 1, 0, 0, 0) = make_timestamptz(0) | x                                | true
+            moment::DATE AT TIME ZONE s = TIMESTAMPTZ '2027-01-03 23:00:00Z' | Europe/Berlin               | true
+            hour(max(moment::DATE) AT TIME ZONE 'UTC' AT TIME ZONE @)  | Europe/Berlin                     | 1
+            hour(max(moment) OVER () AT TIME ZONE 'UTC' AT TIME ZONE s) | Europe/Berlin                    | 16
+            hour((SELECT moment) AT TIME ZONE 'UTC' AT TIME ZONE s)    | Europe/Berlin                     | 16
+            hour(unnest([moment]) AT TIME ZONE 'UTC' AT TIME ZONE s)   | Europe/Berlin                     | 16
+            [hour(x AT TIME ZONE 'UTC' AT TIME ZONE s) FOR x IN [moment]][1] | Europe/Berlin               | 16
+            hour(moment::TIMESTAMP_S AT TIME ZONE s AT TIME ZONE 'UTC') | Europe/Berlin                    | 14
+            hour(moment::TIMESTAMP_MS AT TIME ZONE s AT TIME ZONE 'UTC') | Europe/Berlin                   | 14
+            typeof(moment::TIMESTAMP_NS AT TIME ZONE s)                | Europe/Berlin                     | TIMESTAMP WITH TIME ZONE
+            year(strptime(s, '%Y %m %n %z')::DATE)                     | 2027 06 123456789 +0100           | 2027
+            year(moment) + @                                           | 2                                 | 2029
             s::BIGINT                                                  | 1.5E+3                            | 1500
             second(moment + INTERVAL @ SECOND)                         | 1.5                               | 2
             minute(moment + INTERVAL @ HOUR + INTERVAL '1.5 hours')    | 2.0                               | 45
