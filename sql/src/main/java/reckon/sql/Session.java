@@ -65,6 +65,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
     }
 
     private static Session inZone(Connection connection, String timeZone) {
+        TimeGuards.checkZone(timeZone);
         Session session = new Session(connection, Limits.CONSTANT_SECONDS);
         session.execute("SET SESSION TimeZone = " + Sql.literal(timeZone));
         return session;

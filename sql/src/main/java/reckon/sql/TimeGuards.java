@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Macros that keep DuckDB's functions of time from misreading an argument. Every database has them, so they hold in
@@ -23,8 +24,8 @@ final class TimeGuards {
     /** DuckDB keeps only the hours of {@code UTC+5:30}. */
     private static final String MINUTES_FROM_UTC = "UTC[-+]\\d\\d?(:\\d*[1-9]|([1-9]\\d|0[1-9])\\b)";
 
-    private static final String IS_BAD_ZONE =
-            "system.main.regexp_matches(t, '" + SHORT_ZONES + "|" + MINUTES_FROM_UTC + "')";
+    private static final Pattern MISREAD_ZONES = Pattern.compile(SHORT_ZONES + "|" + MINUTES_FROM_UTC);
+    private static final String IS_BAD_ZONE = "system.main.regexp_matches(t, '" + MISREAD_ZONES + "')";
     private static final String BAD_ZONE = "'(a zone that would be misread; use one such as Europe/London) ' || t";
     private static final String ZONE = "CASE WHEN " + IS_BAD_ZONE + " THEN " + BAD_ZONE + " ELSE t END";
     private static final String YEAR = "system.main.year(system.main.try_strptime(t, f)::DATE)";
@@ -65,6 +66,14 @@ final class TimeGuards {
             ELSE n::DOUBLE END""");
 
     private TimeGuards() {}
+
+    /** The zone of a whole run is held to the same rule. */
+    static void checkZone(String zone) {
+        if (MISREAD_ZONES.matcher(zone).find()) {
+            throw new Refusal(
+                    "the time zone " + Sql.literal(zone) + " would be misread; use one such as Europe/London");
+        }
+    }
 
     /** One type a macro, as DuckDB cannot choose among several for a parameter of a macro that is being created. */
     private static String asTimestamp(String type, String otherwise) {
