@@ -47,6 +47,7 @@ four digits in the text can be an offset; so each text is parsed twice, at a cos
 
 A macro repeats its arguments, so a guard's condition names a number once: `n - trunc(n)` failed on `floor(random() * 5)`. Nor may it use a lambda
 to make a format, which is no constant inside the user's lambda. A typed overload also takes every `unnest` and casts it: one for DATE dropped a timestamp's time.
+It fails on an outer column in a lateral item too, so the guards have none. The price: `AT TIME ZONE` refuses a bare NULL and a TIMESTAMPTZ_NS, until they are cast.
 
 A text column that is compared with a number raises if the cast would round (`ComparedTexts`). A column has no position in the plan, so the SQL at the cast's
 position tells whether it was written. This guard and that of `1.23457E+17` do not reach `reckon reference`, nor the second a statement that runs whole.

@@ -52,6 +52,7 @@ final class ComparedTexts {
         String name = Nodes.text(operand, "alias").toLowerCase(Locale.ROOT);
         int end = start.asInt() + cast.path("query_location_length").asInt(0);
         return Nodes.type(operand).equals("BOUND_REF")
+                && !name.isEmpty()
                 && texts.stream()
                         .map(text -> Session.before(text, end)
                                 .substring(Session.before(text, start.asInt()).length()))

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /**
  * Macros that keep DuckDB's functions of time from misreading an argument. Every database has them, so they hold in
  * plans, in constants that are computed during binding, and in SQL that runs as it is written. Like {@link WholeText}, they
- * give a bad argument a prefix on which the function itself fails.
+ * give a bad argument a prefix on which the function itself fails. No parameter that takes a column has a type,
+ * since DuckDB then cannot bind it in a lateral item.
  */
 final class TimeGuards {
     /** The functions that macros hide. A plan has their guards already. */
@@ -25,9 +26,10 @@ final class TimeGuards {
     private static final String MINUTES_FROM_UTC = "UTC[-+]\\d\\d?(:\\d*[1-9]|([1-9]\\d|0[1-9])\\b)";
 
     private static final Pattern MISREAD_ZONES = Pattern.compile(SHORT_ZONES + "|" + MINUTES_FROM_UTC);
-    private static final String IS_BAD_ZONE = "system.main.regexp_matches(t, '" + MISREAD_ZONES + "')";
+    private static final String IS_BAD_ZONE = "system.main.regexp_matches(t::VARCHAR, '" + MISREAD_ZONES + "')";
     private static final String BAD_ZONE = "'(a zone that would be misread; use one such as Europe/London) ' || t";
-    private static final String ZONE = "CASE WHEN " + IS_BAD_ZONE + " THEN " + BAD_ZONE + " ELSE t END";
+    private static final String ZONE =
+            "CASE WHEN " + IS_BAD_ZONE + " THEN system.main.cast_to_type(" + BAD_ZONE + ", coalesce(t, '')) ELSE t END";
     private static final String YEAR = "system.main.year(system.main.try_strptime(t, f)::DATE)";
     private static final String IS_SHORT_YEAR =
             "%1$s < 100 AND NOT system.main.contains(t, system.main.printf('%%04d', %1$s))".formatted(YEAR);
@@ -44,16 +46,10 @@ final class TimeGuards {
             "CREATE MACRO \"as list\"(f VARCHAR) AS [f], (f) AS f",
             parser("strptime"),
             parser("try_strptime"),
-            // These would go to TIMESTAMPTZ_NS, which is compared as if the run's zone were UTC.
-            asTimestamp("TIMESTAMP_NS", "v"),
-            asTimestamp("TIMESTAMP_MS", "\"not TIMESTAMP_NS\"(v, v)"),
-            asTimestamp("TIMESTAMP_S", "\"not TIMESTAMP_MS\"(v, v)"),
-            asTimestamp("DATE", "\"not TIMESTAMP_S\"(v, v)"),
-            // An unnest has no type yet and fits any overload, so it gets one that cannot narrow it.
-            "CREATE MACRO \"zonable\"(probe BLOB, v) AS CASE WHEN false THEN NULL::TIMESTAMP ELSE v END,"
-                    + " (probe, v) AS \"not DATE\"(v, v)",
-            "CREATE MACRO timezone(v) AS system.main.timezone(v), (t, v) AS system.main.timezone(t, v), (t VARCHAR, v) AS"
-                    + " system.main.timezone(" + ZONE + ", \"zonable\"(v, v))",
+            // The sum's type keeps a DATE from going to TIMESTAMPTZ_NS, which is compared as if the run's zone were
+            // UTC.
+            "CREATE MACRO timezone(v) AS system.main.timezone(v), (t, v) AS system.main.timezone(" + ZONE
+                    + ", system.main.cast_to_type(v, v + INTERVAL 0 SECOND))",
             """
             CREATE MACRO make_timestamptz(micros) AS system.main.make_timestamptz(micros), \
             (%1$s) AS system.main.make_timestamptz(%1$s), \
@@ -75,16 +71,10 @@ final class TimeGuards {
         }
     }
 
-    /** One type a macro, as DuckDB cannot choose among several for a parameter of a macro that is being created. */
-    private static String asTimestamp(String type, String otherwise) {
-        return "CREATE MACRO \"not %1$s\"(probe %1$s, v) AS v::TIMESTAMP, (probe, v) AS %2$s"
-                .formatted(type, otherwise);
-    }
-
     /** DuckDB takes 27 for a year of {@code %Y}. In a list, the other formats then get their turn. */
     private static String parser(String function) {
         return """
-                CREATE MACRO %1$s(t, f) AS system.main.%1$s(t, f), (t VARCHAR, f) AS \
+                CREATE MACRO %1$s(t, f) AS \
                 CASE WHEN system.main.len(%3$s) > 0 AND %4$s AND NOT (%5$s) \
                 THEN system.main.%1$s(t, CASE WHEN system.main.len(%3$s) > 0 THEN %3$s ELSE "as list"(f) END) \
                 ELSE system.main.%1$s(%2$s, f) END""".formatted(function, TEXT, OTHER_FORMATS, IS_SHORT_YEAR, HAS_BAD_ZONE);

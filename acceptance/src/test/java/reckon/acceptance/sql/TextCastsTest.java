@@ -175,6 +175,11 @@ class TextCastsTest {
             hour(moment::TIMESTAMP_MS AT TIME ZONE s AT TIME ZONE 'UTC') | Europe/Berlin                   | 14
             typeof(moment::TIMESTAMP_NS AT TIME ZONE s)                | Europe/Berlin                     | TIMESTAMP WITH TIME ZONE
             year(strptime(s, '%Y %m %n %z')::DATE)                     | 2027 06 123456789 +0100           | 2027
+            (SELECT year(k) FROM t, LATERAL (SELECT strptime(s, '%Y') k)) | 2027                           | 2027
+            (SELECT year(k) FROM t, unnest([strptime(s, '%Y')]) u(k))  | 2027                              | 2027
+            (SELECT hour(k) FROM t, LATERAL (SELECT moment AT TIME ZONE s AT TIME ZONE 'UTC' k)) | Japan   | 6
+            max(s) OVER ()::INT = 2                                    | 1.50                              | true
+            (SELECT count(*) FROM (SELECT s::INT k FROM t WHERE k = 2)) | 1.50                             | 1
             year(moment) + @                                           | 2                                 | 2029
             s::BIGINT                                                  | 1.5E+3                            | 1500
             second(moment + INTERVAL @ SECOND)                         | 1.5                               | 2
