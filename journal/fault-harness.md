@@ -317,6 +317,49 @@ check reads the logs.
 | The same while leaders were killed and paused | One run of about 150 was published with a file missing, since the deletion also reached the folder that was being renamed. Every later night was refused, naming the file. |
 | The settlement on clusters of 0.2.0, one local and one with an S3 warehouse, upgraded by the changelog | Keys, series and `published/` went on. An old night was refused when moved, commented or sent with a late file. With a file missing it was billed again; since b03e096 the local one refuses that too. |
 
-Still wrong or open: after its table is renamed or its path narrowed, a pipeline that leaves out what is billed bills a half-overlapping night
+Wrong or open in 0.3.0: after its table is renamed or its path narrowed, a pipeline that leaves out what is billed bills a half-overlapping night
 twice. A night picked by `max(day)` from a growing folder is refused the next day. A deposed leader can log that `coordinator recover` is needed.
 Random faults do not meet `void`, `recover` or a lost staging folder; only directed tests do.
+
+## Faulty gateways, and the check of 0.4.0
+
+0.4.0 repeats late requests through other gateways and reads ranges of S3 objects ahead. The harness had one gateway and no input
+on S3, so it met none of that. It was extended, and the check was run, by someone who wrote none of the engine.
+
+| Question | Choice | Why |
+|---|---|---|
+| Which clusters | One seed in five, formerly a folder's | Seeds with a bare MinIO keep their cuts from the store, and CI's seed keeps its work. `-Dfaults.step=5` stays with one kind. |
+| Which gateways are faulty | All three: one request in 25 is slow, and another is spoilt | Nodes avoid a bad gateway for 30 s, so a single one would meet few requests. |
+| How long a request is held | Up to 15 s, and then it is carried out | That outlasts the time-out, and a loser that lands late is the new risk. |
+
+| Commit | Seeds | Nights | Stories | Published | Refused | Runs struck | Faults | Spoilt requests |
+|---|---|---|---|---|---|---|---|---|
+| 8c9aead | 26000 to 26004 | 100 | 106 | 435 | 215 | 192 | 96 | |
+| A draft of edcbd97 | 26102 | 20 | 42 | 147 | 76 | 30 | 22 | 2,080 |
+| A draft of 5fb423f | 26112, 26117, 26137, 26147 | 80 | 67 | 305 | 148 | 123 | 78 | 5,223 |
+| 2419409 | 27000 to 27006, 27200 to 27205, and every fifth of 27102 to 27122 and 27303 to 27318 | 440 | 577 | 2,221 | 1,153 | 758 | 432 | 10,124 |
+| 084934e, release 0.4.0 | 28000, 28002, 28003 | 60 | 77 | 297 | 161 | 94 | 57 | 1,117 |
+
+No cluster broke a promise, at a load of up to 80 on 32 cores. Five more were stopped unchecked when a newer commit came. On the last two
+commits no run failed other than by `cancel` or a refusal, and every night was published at most 12.3 s after its faults had ended, or 32.9 s
+behind gateways, which never calm down. Earlier, three runs failed by naming an input file whose machines were down, and one by the proxy's fault below.
+
+| Also run | Commit | Result |
+|---|---|---|
+| `Seeds 400000 402000` | 1c7aa13 | 13,459 faults, no broken promise |
+| `Seeds 410000 420000` | 2419409 | 68,388 faults, no broken promise, all 19,928 keys published; two after a loud failure to sync durable blocks (410123, 410923) |
+| 1,000 random pipelines from 4100000 | 1c7aa13 | No difference; DuckDB could not run one |
+| 3,000 from 4200000 | 2419409, df01335 | One difference, below, and none after its fix; DuckDB could not run two |
+| 2,000 from 4300000 | 084934e | No difference |
+
+| Finding | Found by | Cause | Fix |
+|---|---|---|---|
+| A retired run's manifest came back for good and named deleted files, against promise 1 | Reading, then `GatewayFaultsTest`; no seed | The copy of the write that had lost its race landed after `retire` | The next sweep of any run deletes a manifest that has a tombstone (5fb423f). Until then it is visible. |
+| Two plans gave `1 month` and `30 days` different tiles of `ntile`. Both answers were valid, but the manual promises one. | Pipeline 4202272, also on 0.3.0; only the stricter judge sees it | Rows that tied in all columns were spread by their sending task | Their forms come first (df01335) |
+| Writes of records that already existed failed for 20 s, and a night of seed 26102 took 119 s | The leader's log | The test. MinIO refuses without reading the body and resets the connection, and the proxy dropped the answer. Direct writes of up to 3 MB got it. | 1c7aa13 |
+
+Of the existing tests that changed since 0.3.0, one had become weaker: `FoldersTest` called the refusal of copied files itself, so nothing
+held that a run does. The case `csv-copied-file` now does. The fuzzer's judge and `DifferingCopiesTest` became stricter.
+
+Not covered: CSV on S3 and uploads in parts under random faults, a store of several machines, and whether the losers of uploads are
+deleted on real processes, which only `S3WarehouseTest` holds. Nothing counts how often a seed reached `Order.Hurry` or a stolen partition.
