@@ -80,4 +80,4 @@ the gain is to be expected only with thousands of files, and is not measured.
   objects and read errors. Not built.
 - Tasks do not overlap. Each waits two round trips for its first rows, and the link is idle while its last blocks are
   decoded: 60 ms a task for Parquet and 130 ms for CSV at 400 MB/s. Fewer scan tasks for input on S3 would shrink that.
-- Not measured: TLS, S3 itself, and real machines. `deploy/night.sh` has the steps for the last.
+- Not measured: TLS, and S3 itself. On [real machines](../docs/benchmarks-at-scale.md#input-on-s3) the scan gets about four fifths of what bare reads do, and admission takes 3 s.

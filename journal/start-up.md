@@ -143,4 +143,21 @@ Playing three whole runs before joining took 4 CPU s off a first run, a tenth, b
 for a single run would lose, so only a benchmark would gain.
 
 **What is left.** A first run on a cluster that was never idle still has about 10 CPU s of compiling. After the whole warm-up, a worker among four compiles for
-0.5 s, with no peak in its log. One among 200 takes 1.5 s, and we have not seen its log.
+0.5 s, with no peak in its log. One among 200 takes 1.5 s.
+
+## A real worker's log
+
+On 200 workers, the first four runs of the same processes took 25.9, 23.7, 23.1 and 21.9 s. One worker's log of the compiler had 153 optimised methods in
+the first run, 136 in the second and 83 in the third, with no peak. Most run once a block, a page or a message, and reached their thresholds only then.
+More made-up runs move more of them ahead, so a worker now plays 21 and not 9, and sends three times the messages. A large cluster's coordinator plans 48 times, not 12.
+
+| Compiler's CPU seconds, the mean of 200 workers | First run | Second | Third |
+|---|---|---|---|
+| Before, twice | 1.54, 1.51 | 1.19, 1.18 | 0.66, 0.74 |
+| After, three times | 1.27, 1.39, 1.44 | 0.72, 0.75, 0.77 | 0.45, 0.48, 0.48 |
+
+We had hoped for the first run, and mostly the second gained. What only real peers and real files reach is still compiled in the first. The builds also differ in their limits on inlining.
+A low priority for the compiler was not tried: on one core, a hot loop that had lost its code would stay slow.
+
+The collector's log showed a full collection of 0.16 to 0.38 s in the middle of every second or third run, for the dead blocks of the runs before. Among 200 workers
+some always met one in each stage. A worker now collects when its last run ends. This was not timed apart.
