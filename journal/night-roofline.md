@@ -55,7 +55,7 @@ The last two rows are from one run at `51c2bc6`.
 | [The first gateway to answer](late-uploads.md#choosing-the-gateway) | A quarter to two fifths of bare uploads' time | Bare uploads in turn, on 64 workers. Not timed apart in the engine. |
 | [The warm-up on whole runs, with the compiler's thresholds](start-up.md) | 1.4 CPU s in a first run | The compiler's threads: 3.2 s before, 1.8 after |
 | [A longer warm-up, and a collection after each run](start-up.md#a-real-workers-log) | About 0.4 CPU s in a second run | The compiler's threads: 1.2 s before, 0.75 after |
-| [Less work after the scan](after-the-scan.md) | About 0.7 CPU s | One worker's tasks, replayed |
+| [Less work after the scan](after-the-scan.md) | About 0.55 CPU s | One worker's tasks, replayed |
 | [Cheap messages](cheap-messages.md) | About 0.6 CPU s | The network and core threads on 64 workers |
 | [Stealing at the true price](slow-machines.md) | 0.5 s | The prices in turn, on 64 workers |
 | [Fewer bytes in the lines](storing-files.md#fewer-bytes) | 7% of the uploads | Sizes of the files |
@@ -83,7 +83,7 @@ On 200 workers at `b4e6992`, or `51c2bc6` for the second row, on the same proces
 | Seconds | What | An idea |
 |---|---|---|
 | 4.1 | Idle behind the store | None but a larger store, or uploading the columns that need no invoice number before the others |
-| 2.5 | A first run's extra time, 1.7 s of it in the scan | The compiler still takes 1.4 s. |
+| 3.4 | A first run's extra time, 1.5 s of it in the scan | The compiler still takes 1.4 s. |
 | 0.5 to 0.9 | The tie-breaker's bytes | A prefix was [tried without settling ties](scan-task.md#a-tie-breakers-prefix-tried). |
 | Up to 1.0 | Admission on a slow leader | Bind while the survey is under way. |
 

@@ -26,13 +26,13 @@ Both prices of leaving home were wrong.
 | | Priced | Measured |
 |---|---|---|
 | Pulling a partition of 33 MB | 1.3 s, at the speed of one busy home | 0.3 to 0.4 s. A large partition is gathered from all producers. |
-| Folding it again | The clock's time of its folds | About a third of that. The folds had shared their core with the scan. |
+| Folding it again | The clock's time of its folds | Less, since the folds had shared their core with the scan. A stolen task took 0.4 s, as long as its thief's own, folded ones. |
 
 A pull is now priced by the way that it takes, and the same comparison chooses the way. A fold reports its thread's processor time.
 
 ## What it gave
 
-64 workers, 3.84 billion events, the same processes with the settings in turn. All runs were audited right. Here the folds' time was multiplied by 0.3.
+64 workers, 3.84 billion events, the same processes with the settings in turn. All runs were audited right. Here the folds' time was multiplied by 0.3, a guess at their share of the core. The processor's time took its place afterwards, and was not timed apart.
 
 | | Dedup stage, seconds | Tasks stolen | Idle share until the first upload |
 |---|---|---|---|

@@ -159,5 +159,5 @@ More made-up runs move more of them ahead, so a worker now plays 21 and not 9, a
 We had hoped for the first run, and mostly the second gained. What only real peers and real files reach is still compiled in the first. The builds also differ in their limits on inlining.
 A low priority for the compiler was not tried: on one core, a hot loop that had lost its code would stay slow.
 
-The collector's log showed a full collection of 0.16 to 0.38 s in the middle of every second or third run, for the dead blocks of the runs before. Among 200 workers
-some always met one in each stage. A worker now collects when its last run ends. This was not timed apart.
+One worker's log of the collector showed a full collection of 0.16 to 0.38 s in the middle of every second or third run, for the dead blocks of the runs before. Among 200 workers
+that is likely to hold up most stages. A worker now collects when its last run ends. This was not timed apart.
