@@ -297,14 +297,15 @@ class SameNightTest {
         office.publish("second", BILLING);
     }
 
-    @Test
-    void newRatesForAllCustomersMakeNoOtherNightThoughTheyAreTheLargestSource() {
-        office.writeCustomers(5000, "1.5");
+    @ParameterizedTest
+    @CsvSource({"5000, 2.5", "4100000, 3.5"})
+    void newRatesForAllCustomersMakeNoOtherNightThoughTheyAreTheLargestSource(int customers, String nextRate) {
+        office.writeCustomers(customers, "1.5");
         office.publish("first", BILLING);
-        office.writeCustomers(5000, "2.5");
+        office.writeCustomers(customers, "2.5");
         office.assertBilled(BILLING);
         office.deliver(2000);
-        office.writeCustomers(5000, "2.5");
+        office.writeCustomers(customers, nextRate);
         office.publish("second", BILLING);
     }
 
@@ -316,17 +317,6 @@ class SameNightTest {
         office.publish("first", sql);
         office.writeCustomers(5000, "2.5");
         office.assertBilled(sql);
-    }
-
-    @Test
-    void norDoTheyForMillionsOfCustomers() {
-        office.writeCustomers(4_100_000, "1.5");
-        office.publish("first", BILLING);
-        office.writeCustomers(4_100_000, "2.5");
-        office.assertBilled(BILLING);
-        office.deliver(2000);
-        office.writeCustomers(4_100_000, "3.5");
-        office.publish("second", BILLING);
     }
 
     @Test
