@@ -58,6 +58,13 @@ final class Office {
                 + " TIMESTAMP '2027-01-04' + to_seconds(i) AS seen FROM range(" + first + ", " + end + ") events(i)";
     }
 
+    /** A pipeline that numbers the rows. In them, {@code $billed} stands for its own earlier tables. */
+    static String numbered(String rows) {
+        return "CREATE TABLE billed AS SELECT *, next_number('$own', row_number() OVER (ORDER BY id)) AS number FROM (%s);"
+                .formatted(rows.replace(
+                        "$billed", "read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT'})"));
+    }
+
     /** Five depots' files of 400 events each, and the customers. */
     void deliver(long firstEvent) {
         for (int depot = 0; depot < 5; depot++) {

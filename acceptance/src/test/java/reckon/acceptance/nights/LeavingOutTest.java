@@ -1,0 +1,161 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.events;
+import static reckon.acceptance.nights.Office.numbered;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+
+/** Pipelines that read their own earlier tables, and whether that spares them the refusal of a night under a new key. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class LeavingOutTest {
+    private final Office office;
+
+    LeavingOutTest(Office office) {
+        this.office = office;
+        office.deliver(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ANTI JOIN $billed USING (id)",
+                "WHERE id NOT IN (SELECT id FROM $billed)",
+                "WHERE NOT EXISTS (FROM $billed b WHERE b.id = e.id)",
+                "LEFT JOIN $billed b USING (id) WHERE b.id IS NULL",
+                "WHERE id > (SELECT coalesce(max(id), -1) FROM $billed)"
+            })
+    void aPipelineThatLeavesOutWhatItBilledIsRefusedOnlyIfIdentical(String condition) {
+        String sql = numbered("SELECT e.id FROM read_parquet('events/*.parquet') e " + condition);
+        office.publish("first", sql);
+        office.assertBilled(sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .containsExactly("2000,2001", "2001,2002", "2002,2003");
+    }
+
+    @Test
+    void oneReplacesItsFirstRunWithTheFilesThatALaterRunHad() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.publish("late", sql);
+        assertThat(RunningCluster.table(office.publish("second", sql, "replaces", office.key("first")), "billed"))
+                .hasSize(2000);
+    }
+
+    @Test
+    void oneWhoseTableIsRenamedIsRefusedUntilItAlsoLeavesOutTheFormerName() {
+        String unbilled = "SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)";
+        office.publish("first", numbered(unbilled));
+        office.write("events/late.parquet", events(2000, 2001));
+        String renamed = numbered(unbilled).replace("billed", "charged");
+        assertThat(office.refusal("second", renamed)).contains(office.key("first"), "former name");
+        String both =
+                renamed.replace("USING (id)", "USING (id) ANTI JOIN 'published/$own-*/billed/*.parquet' USING (id)");
+        assertThat(RunningCluster.table(office.publish("second", both), "charged"))
+                .containsExactly("2000,2001");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/billed/,/charged/,TABLE charged", "$own-*,$own-[st]*,TABLE billed"})
+    void oneThatNoLongerLeavesOutARunIsRefusedForAFewOfItsRowsOnAnotherDay(String path, String newPath, String table) {
+        String sql = numbered("""
+                SELECT id, getvariable('day') AS day FROM 'events/*.parquet' JOIN 'customers.parquet' USING (customer)
+                ANTI JOIN $billed USING (id)""");
+        office.publish("first", sql, "variables", Map.of("day", "monday"));
+        String changed = sql.replace(path, newPath).replace("TABLE billed", table);
+        office.deliver(1600);
+        office.assertBilled(changed, "variables", Map.of("day", "tuesday"));
+        office.deliver(2000);
+        office.publish("second", changed, "variables", Map.of("day", "tuesday"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oneWhosePathIsNarrowedIsRefusedUntilItIsToldToBillAgain(boolean numbers) {
+        String unbilled = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)");
+        String sql = numbers ? unbilled : unbilled.replace("next_number('$own', ", "(");
+        String narrowed = sql.replace("$own-*", "$own-s*");
+        office.publish("first", sql);
+        office.assertBilled(narrowed);
+        office.publish("second", narrowed, "again", true);
+        office.write("events/late.parquet", events(2000, 2001));
+        assertThat(RunningCluster.table(office.publish("sequel", narrowed), "billed"))
+                .hasSize(1);
+    }
+
+    @Test
+    void oneWithoutNumbersWhoseOnlyTableIsRenamedIsRefusedButAnotherPipelineRuns() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)")
+                .replace("next_number('$own', ", "(");
+        office.publish("first", sql);
+        String renamed = sql.replace("billed", "charged");
+        assertThat(office.refusal("second", renamed)).contains(office.key("first"), "former name");
+        office.publish("second", renamed.replace("SELECT id FROM", "SELECT id, note FROM"));
+    }
+
+    @Test
+    void pipelinesWithoutNumbersThatKeepToTheirOwnKeysDoNotMeet() {
+        String sql = numbered("SELECT id FROM read_parquet('events/*.parquet') ANTI JOIN $billed USING (id)")
+                .replace("next_number('$own', ", "(");
+        office.publish("live-1", sql.replace("$own-*", "$own-live-*"));
+        office.publish("trial-1", sql.replace("$own-*", "$own-trial-*"));
+    }
+
+    @Test
+    void oneThatOnlyReadsItsEarlierTablesIsRefusedLikeAnyOther() {
+        String sql = numbered(
+                "SELECT e.id, (SELECT count(*) FROM $billed) AS so_far FROM read_parquet('events/*.parquet') e");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void soIsOneThatAddsABalanceAndTestsTheSum() {
+        String sql = numbered(
+                "SELECT id FROM read_parquet('events/*.parquet') WHERE weight + (SELECT count(*) FROM $billed) > 2");
+        office.publish("first", sql);
+        office.assertBilled(sql + "-- again");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | amount / 100                    | amount - earlier > 0
+            false | greatest(earlier - amount, 0)   | amount > earlier
+            false | amount + earlier                | earlier < 1000
+            true  | amount - earlier                | amount - earlier > 0
+            true  | round(amount - earlier, 2)      | abs(amount - earlier) <> 0
+            true  | amount                          | amount > earlier
+            """)
+    void aTestOfAnEarlierNumberLeavesOutOnlyIfThatIsWhatWasBilled(boolean leavesOut, String carried, String test) {
+        String sql = """
+                CREATE VIEW owed AS SELECT customer AS id, amount, coalesce(earlier, 0) AS earlier
+                FROM (SELECT customer, sum(weight) AS amount FROM 'events/*.parquet' GROUP BY ALL) LEFT JOIN (
+                    SELECT id AS customer, sum(carried) AS earlier
+                    FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', carried: 'DECIMAL(18,2)'})
+                    GROUP BY ALL) USING (customer);
+                """
+                + numbered("SELECT id, (%s)::DECIMAL(18, 2) AS carried FROM owed WHERE %s".formatted(carried, test));
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        if (leavesOut) {
+            assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                    .hasSize(3);
+        } else {
+            office.assertBilled(sql);
+        }
+    }
+}
