@@ -1,5 +1,7 @@
 package reckon.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Collections;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -66,9 +68,10 @@ public record Run(
         private static final int MAX_ERROR_CHARACTERS = 4_000;
 
         static Result failure(String error, String summary) {
-            String kept =
+            String cut =
                     error.length() <= MAX_ERROR_CHARACTERS ? error : error.substring(0, MAX_ERROR_CHARACTERS) + "...";
-            return new Result(Collections.emptySortedMap(), summary, kept);
+            // This cut, or an earlier one, may have left half a character, which cannot be stored.
+            return new Result(Collections.emptySortedMap(), summary, new String(cut.getBytes(UTF_8), UTF_8));
         }
     }
 

@@ -151,6 +151,19 @@ class ReplicaTest {
     }
 
     @Test
+    void errorThatIsCutInsideACharacterAndAVeryLongNameAreStored() {
+        String error = "x" + "👍".repeat(4_000);
+        String series = "Kiel".repeat(20_000);
+        Replica replica = replay(entriesOf(
+                List.of(new Command.Refuse(new Refusal("night", 1, error)), new Command.StartSeries(series, 1))));
+        LedgerView restored = new Replica(replica.snapshot()).view();
+        assertThat(restored.run("night").orElseThrow().result().error())
+                .startsWith("x👍")
+                .hasSize(4_003);
+        assertThat(restored.series()).containsOnlyKeys(series);
+    }
+
+    @Test
     void laterFormatAndDamageAreRefused() {
         byte[] snapshot = replay(entriesOf(history())).snapshot();
         snapshot[snapshot.length / 2] ^= 1;

@@ -34,9 +34,14 @@ public final class Json {
 
     private Json() {}
 
+    /** Whatever can be written must be readable, and users' texts are values and names of any length and hash. */
     private static <F extends TokenStreamFactory> F deep(TSFBuilder<F, ?> builder) {
-        return builder.streamReadConstraints(
-                        StreamReadConstraints.builder().maxNestingDepth(DEPTH).build())
+        return builder.disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                .streamReadConstraints(StreamReadConstraints.builder()
+                        .maxNestingDepth(DEPTH)
+                        .maxNameLength(Integer.MAX_VALUE)
+                        .maxStringLength(Integer.MAX_VALUE)
+                        .build())
                 .streamWriteConstraints(
                         StreamWriteConstraints.builder().maxNestingDepth(DEPTH).build())
                 .build();
