@@ -29,6 +29,12 @@ final class SmallestHashes {
         }
     }
 
+    /** Some of the set cannot be read, so the rest must not pass for all of it. */
+    void giveUp() {
+        count = 0;
+        limit = Sketch.UNKNOWN.limit();
+    }
+
     Sketch sketch() {
         return new Sketch(limit, Arrays.stream(smallest, 0, count).boxed().toList());
     }

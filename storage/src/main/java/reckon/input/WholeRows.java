@@ -30,7 +30,7 @@ record WholeRows(SmallestHashes rows, SmallestHashes lookedUp, Predicate<String>
     @Nullable
     Sketch keysIfAny() {
         Sketch sketch = lookedUp.sketch();
-        return sketch.hashes().isEmpty() ? null : sketch;
+        return sketch.hashes().isEmpty() && !sketch.equals(Sketch.UNKNOWN) ? null : sketch;
     }
 
     /**
@@ -65,12 +65,19 @@ record WholeRows(SmallestHashes rows, SmallestHashes lookedUp, Predicate<String>
                 }
             }
         } catch (MalformedParquetException damaged) {
-            // Only a column that the pipeline reads may fail the run. The rest of this split goes unsampled.
+            giveUp();
         } catch (ReckonException e) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
             }
+            giveUp();
         }
+    }
+
+    /** Only a column that the pipeline reads may fail the run. */
+    private void giveUp() {
+        rows.giveUp();
+        lookedUp.giveUp();
     }
 
     /** A sum, so that neither the order nor the names of the columns matter. */

@@ -1,5 +1,6 @@
 package reckon.acceptance.nights;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Office.BILLING;
 import static reckon.acceptance.nights.Office.events;
@@ -8,6 +9,7 @@ import static reckon.acceptance.nights.Office.numbered;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +130,19 @@ class SameNightTest {
                         + ") ORDER BY note",
                 "DELIMITER ';'",
                 "FORCE_QUOTE *");
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void norDoesALateFileBesideOneWithAnUnreadValueThatCannotBeDecoded() throws IOException {
+        String sql = BILLING.replace("read_parquet('events/*.parquet')", "read_csv('text/*.csv')");
+        Path north = office.write("text/north.csv", events(0, 2000));
+        FileTime written = Files.getLastModifiedTime(north);
+        Files.writeString(
+                north, Files.readString(north).replace("dock 3,2027-01-04 00:30", "für,2027-01-04 00:30"), ISO_8859_1);
+        Files.setLastModifiedTime(north, written);
+        office.publish("first", sql);
+        office.write("text/south.csv", events(2000, 2020));
         office.assertBilled(sql);
     }
 

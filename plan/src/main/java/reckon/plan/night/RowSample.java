@@ -171,7 +171,7 @@ public record RowSample(
 
     private static @Nullable Sketch unionOf(List<RowSample> samples, Function<RowSample, @Nullable Sketch> part) {
         List<Sketch> parts = samples.stream().map(part).filter(Objects::nonNull).toList();
-        return parts.isEmpty() ? null : Sketch.union(parts, ROW_HASHES);
+        return parts.isEmpty() || parts.contains(Sketch.UNKNOWN) ? null : Sketch.union(parts, ROW_HASHES);
     }
 
     private static SortedMap<String, Sketch> unionByName(

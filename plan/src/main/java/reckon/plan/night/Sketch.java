@@ -13,6 +13,9 @@ import java.util.TreeSet;
  * @param hashes ascending, distinct and not negative
  */
 public record Sketch(long limit, List<Long> hashes) {
+    /** Of a set that could not be read. So is any union with it. */
+    public static final Sketch UNKNOWN = new Sketch(-1, List.of());
+
     /** The sketch of all the sets together, with at most so many hashes. */
     static Sketch union(List<Sketch> sketches, int size) {
         long limit = sketches.stream().mapToLong(Sketch::limit).reduce(Long.MAX_VALUE, Math::min);
