@@ -19,6 +19,10 @@ final class Errors {
             Kind kind = cause.contains("max_temp_directory_size") ? Kind.DISK_FULL : Kind.MEMORY;
             return new ReckonException(kind, cause.lines().findFirst().orElseThrow());
         }
+        if (cause.startsWith("Invalid Input Error: Computed AES tag differs")) {
+            return new ReckonException(
+                    Kind.TRANSIENT, "Rows that were spilled to this worker's disk came back damaged. Check that disk.");
+        }
         if (cause.startsWith("IO Error")) {
             return new ReckonException(ReckonException.kindOfIoError(cause), cause);
         }

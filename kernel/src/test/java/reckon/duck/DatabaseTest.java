@@ -1,5 +1,7 @@
 package reckon.duck;
 
+import java.io.File;
+import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +59,22 @@ class DatabaseTest {
         assertFails(Kind.DATA, "Could not convert string 'x'", () -> {
             while (rows.next() != null) {}
         });
+    }
+
+    @Test
+    void aFlippedBitInSpilledRowsFailsTheAttemptAndNotTheRun() throws IOException {
+        database.execute("CREATE TABLE held AS SELECT hash(i) AS h FROM range(7000000) t(i)", List.of());
+        File[] spilled = folder.resolve("spill").toFile().listFiles(file -> file.length() > 1 << 20);
+        assertThat(spilled).isNotEmpty();
+        for (File file : spilled) {
+            try (RandomAccessFile bytes = new RandomAccessFile(file, "rw")) {
+                bytes.seek(5000);
+                int flipped = bytes.read() ^ 1;
+                bytes.seek(5000);
+                bytes.write(flipped);
+            }
+        }
+        assertFails(Kind.TRANSIENT, "came back damaged", () -> database.execute("SELECT bit_xor(h) FROM held", List.of()));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -43,6 +44,14 @@ public final class Databases {
             "SET GLOBAL regex_match_operator_semantics = 'full'");
 
     /**
+     * DuckDB's temporary files have no checksum, but encrypted ones have a tag that is verified on every read. Its
+     * built-in cipher is called unsafe because its keys can be guessed, and nothing here needs them secret. It costs
+     * about a minute for each gigabyte that is spilled and read again: see journal/bug-damaged-spill-file.md.
+     */
+    private static final List<String> CHECKED_SPILLS =
+            List.of("SET force_mbedtls_unsafe = true", "SET temp_file_encryption = true");
+
+    /**
      * @param memoryBytes 0 leaves the limit to DuckDB
      * @param spill where it may spill; without one, a query that does not fit fails
      * @param folders the only ones that SQL can read or write
@@ -78,6 +87,9 @@ public final class Databases {
         /** What must run next, in order. After them a connection can change only its time zone and result buffer. */
         public List<String> confinement() {
             List<String> statements = new ArrayList<>(AS_RELEASED);
+            if (spill != null) {
+                statements.addAll(CHECKED_SPILLS);
+            }
             statements.add(Checks.ERROR);
             statements.add(WholeText.MACRO);
             statements.addAll(TimeGuards.MACROS);
@@ -88,6 +100,8 @@ public final class Databases {
             statements.add("SET allowed_directories = "
                     + Sql.list(folders.stream()
                             .map(folder -> folder.toAbsolutePath().normalize().toString())
+                            // DuckDB holds a pattern against these before it expands it.
+                            .flatMap(folder -> Stream.of(folder, Sql.glob(folder)))
                             .toList()));
             statements.add("SET allowed_configs = ['TimeZone', 'max_streaming_buffer_size']");
             statements.add("SET enable_external_access = false");

@@ -1,5 +1,8 @@
 package reckon.sql;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,15 +88,34 @@ public record OutputComparison(int tables, List<String> differences) {
 
     private static String difference(Session session, Path expected, Path actual) {
         try {
-            return difference(session, files(expected, "*.parquet"), files(actual, "*.parquet"));
+            return unlikeFiles(session, expected)
+                    .or(() -> unlikeFiles(session, actual))
+                    .orElseGet(() -> difference(session, files(expected, "*.parquet"), files(actual, "*.parquet")));
         } catch (Refusal unreadable) {
             return String.valueOf(unreadable.getMessage());
         }
     }
 
+    /** Read together, a table's files would all be cast to the columns of the first. */
+    private static Optional<String> unlikeFiles(Session session, Path table) {
+        Map<String, String> firstWithColumns = new LinkedHashMap<>();
+        for (String found : session.column("FROM glob(" + Sql.literal(Sql.glob(table.toString()) + "/*.parquet") + ")")) {
+String file = String.valueOf(found);
+            firstWithColumns.putIfAbsent(columns(session, read(Sql.glob(file))), file);
+        }
+        return firstWithColumns.size() < 2
+                ? Optional.empty()
+                : Optional.of(firstWithColumns.entrySet().stream()
+                        .map(file -> file.getValue() + " has " + file.getKey())
+                        .collect(Collectors.joining(", but ")));
+    }
+
     static String files(Path table, String pattern) {
-        String folder = table.toString().replaceAll("[*?\\[]", "[$0]");
-        return "read_parquet(" + Sql.literal(folder + "/" + pattern) + ", hive_partitioning = false)";
+        return read(Sql.glob(table.toString()) + "/" + pattern);
+    }
+
+    private static String read(String glob) {
+        return "read_parquet(" + Sql.literal(glob) + ", hive_partitioning = false)";
     }
 
     /** Empty if the two tables are equal. */

@@ -21,6 +21,11 @@ public final class Sql {
         return text.indexOf('\0') < 0 ? quoted : "(" + quoted.replace("\0", "' || chr(0) || '") + ")";
     }
 
+    /** The pattern that matches exactly this path, whatever characters it has. */
+    public static String glob(String path) {
+        return path.replaceAll("[*?\\[]", "[$0]");
+    }
+
     /** A constant VARCHAR[] expression. */
     public static String list(Collection<String> texts) {
         return "[" + commas(texts, Sql::literal) + "]";

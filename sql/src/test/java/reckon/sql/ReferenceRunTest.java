@@ -1,5 +1,8 @@
 package reckon.sql;
 
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +78,25 @@ class ReferenceRunTest {
                         "repeats: 1 rows missing, 1 rows extra",
                         "retyped: has [a BIGINT], not [a INTEGER]");
         assertThat(OutputComparison.of(input, input).differences()).containsExactly("no tables to compare");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.004::DECIMAL(12, 3) AS a", "2.004::DOUBLE AS a", "2::DECIMAL(12, 2) AS a, 5 AS vat"})
+    void theComparisonSeesTheColumnsOfEveryFile(String second) throws IOException {
+        Path expected = run("expected", "CREATE TABLE t AS SELECT range::DECIMAL(12, 2) AS a FROM range(1, 3)");
+        Path actual = run("actual [1]", "CREATE TABLE t AS SELECT 1::DECIMAL(12, 2) AS a");
+        Path same = run("same", "CREATE TABLE t AS SELECT 2::DECIMAL(12, 2) AS a");
+        Files.copy(onlyFile(same), actual.resolve("t/z.parquet"));
+        assertThat(OutputComparison.of(expected, actual).differences()).isEmpty();
+
+        Path other = run("other", "CREATE TABLE t AS SELECT " + second);
+        Files.copy(onlyFile(other), actual.resolve("t/z.parquet"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(OutputComparison.of(expected, actual).toString()).contains("z.parquet has [a ");
+        assertThat(OutputComparison.of(actual, expected).isEqual()).isFalse();
+    }
+
+    private static Path onlyFile(Path outputs) {
+        return outputs.resolve("t").toFile().listFiles()[0].toPath();
     }
 
     private Path run(String out, String sql) {
