@@ -1,19 +1,56 @@
 package reckon.api;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.List;
+import reckon.plan.ExpectedFile;
+import reckon.plan.ReckonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.util.StdConverter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The API's JSON: names in snake case, absent values left out, and a misspelt field refused. */
+/**
+ * The API's JSON: names in snake case, and absent values left out. What would have to be guessed is refused: a misspelt
+ * or repeated field, a null in a list or map, and a fraction or an empty text for a count or a switch.
+ */
 public final class ApiJson {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .changeDefaultNullHandling(nulls -> nulls.withContentNulls(Nulls.FAIL))
+            .withCoercionConfigDefaults(coercion -> coercion.setAcceptBlankAsEmpty(true)
+                    .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+            .addMixIn(PipelineRequest.class, Submitted.class)
             .build();
+
+    /** A stored request has an empty list for none. One that is sent must not, since a list can come up empty. */
+    private interface Submitted {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @JsonDeserialize(converter = SomeFiles.class)
+        List<ExpectedFile> expect();
+    }
+
+    private static final class SomeFiles extends StdConverter<List<ExpectedFile>, List<ExpectedFile>> {
+        @Override
+        public List<ExpectedFile> convert(List<ExpectedFile> files) {
+            if (files.isEmpty()) {
+                throw new ReckonException(
+                        ReckonException.Kind.USAGE,
+                        "`expect` lists no file, so it would check nothing. List the files, or leave the field out.");
+            }
+            return files;
+        }
+    }
 
     private ApiJson() {}
 }

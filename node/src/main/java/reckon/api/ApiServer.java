@@ -1,5 +1,10 @@
 package reckon.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -31,6 +36,7 @@ import reckon.plan.ReckonException;
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int REQUEST_BYTES = 16 << 20;
+    private static final int MOST_CONNECTIONS = 1024;
 
     private record Reply(int status, Object body) {}
 
@@ -38,6 +44,8 @@ public final class ApiServer implements AutoCloseable {
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final PendingPosts posts = new PendingPosts(threads);
+    private final Waiters waiters = new Waiters(threads, MOST_CONNECTIONS * 3 / 4);
+    private final Semaphore largeBodies = new Semaphore(Request.MOST_LARGE, true);
     private final List<Route> routes;
     private final String token;
     private final HttpServer server;
@@ -47,7 +55,7 @@ public final class ApiServer implements AutoCloseable {
         token = credentials.token();
         System.setProperty("sun.net.httpserver.nodelay", "true");
         System.setProperty("sun.net.httpserver.maxReqTime", "60");
-        System.setProperty("jdk.httpserver.maxConnections", "1024");
+        System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MOST_CONNECTIONS));
         if (Https.isNeeded(address)) {
             HttpsServer secure = HttpsServer.create();
             secure.setHttpsConfigurator(new HttpsConfigurator(Https.server(credentials)));
@@ -74,6 +82,8 @@ public final class ApiServer implements AutoCloseable {
     private void serve(HttpExchange exchange) throws IOException {
         try (exchange) {
             Reply reply = reply(exchange);
+            // A client that is still sending would take a refusal for a broken connection.
+            exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
             Route.Page page = reply.body() instanceof Route.Page given ? given : Route.Page.json(reply.body());
             exchange.getResponseHeaders().set("Content-Type", page.contentType());
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
@@ -87,12 +97,28 @@ public final class ApiServer implements AutoCloseable {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Reckon: the password is the token\"");
             return refuse(401, "the cluster's token is missing or wrong");
         }
-        byte[] body = exchange.getRequestBody().readNBytes(REQUEST_BYTES + 1);
+        byte[] start = exchange.getRequestBody().readNBytes(Request.SMALL_BYTES + 1);
+        if (start.length <= Request.SMALL_BYTES) {
+            return reply(exchange, start);
+        }
+        largeBodies.acquireUninterruptibly();
+        try {
+            byte[] rest = exchange.getRequestBody().readNBytes(REQUEST_BYTES + 1 - start.length);
+            return reply(exchange, ByteBuffer.allocate(start.length + rest.length).put(start).put(rest).array());
+        } finally {
+            largeBodies.release();
+        }
+    }
+
+    private Reply reply(HttpExchange exchange, byte[] body) {
         if (body.length > REQUEST_BYTES) {
-            return refuse(413, "a request may have at most " + (REQUEST_BYTES >> 20) + " MiB");
+            return refuse(
+                    413,
+                    "a request may have at most " + (REQUEST_BYTES >> 20) + " MiB. If its list of expected files is that"
+                            + " long, give their count instead, with --expect-files.");
         }
         try {
-            return dispatch(exchange, new String(body, UTF_8))
+            return dispatch(exchange, textOf(body))
                     .map(answer -> new Reply(200, answer))
                     .orElseGet(() -> refuse(
                             404, "there is no " + exchange.getRequestURI().getPath()));
@@ -120,8 +146,11 @@ public final class ApiServer implements AutoCloseable {
                         .mapToObj(group -> decode(path.group(group)))
                         .toList();
                 Request request = new Request(arguments, query(exchange), body);
-                return route.joins()
-                        ? posts.handle(route, request)
+                if (route.joins()) {
+                    return waiters.await(() -> posts.handle(route, request));
+                }
+                return route.method().equals("GET") && request.query().containsKey("wait")
+                        ? waiters.await(() -> route.handler().apply(request))
                         : route.handler().apply(request);
             }
         }
@@ -153,7 +182,15 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static String decode(String text) {
-        return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+        return textOf(URLDecoder.decode(text.replace("+", "%2B"), ISO_8859_1).getBytes(ISO_8859_1));
+    }
+
+    private static String textOf(byte[] bytes) {
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (CharacterCodingException e) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "the request is not UTF-8 text", e);
+        }
     }
 
     private static Reply refuse(int status, String error) {

@@ -1,5 +1,8 @@
 package reckon.api;
 
+import org.jspecify.annotations.Nullable;
+import reckon.net.Sha256;
+import java.util.concurrent.Semaphore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,10 @@ final class PendingPosts {
     private static final Duration ANSWER_KEPT = Duration.ofSeconds(30);
     private static final String NO_TICKET = "";
 
+    /** @param body its digest, since an answer is kept for longer than a large body may be */
     private record Key(Route route, List<String> arguments, String body, String ticket) {}
+
+    private final Semaphore largeWork = new Semaphore(Request.MOST_LARGE);
 
     private final Map<Key, CompletableFuture<Optional<?>>> pending = new ConcurrentHashMap<>();
 
@@ -39,14 +45,18 @@ final class PendingPosts {
                 ? NO_TICKET
                 : UUID.randomUUID().toString();
         Key key = new Key(
-                route, request.arguments(), request.body(), request.query().getOrDefault("ticket", otherwise));
-        CompletableFuture<Optional<?>> answer = pending.compute(
-                key,
-                (_, known) -> known == null || (known.isDone() && key.ticket().equals(NO_TICKET))
-                        ? start(key, request)
-                        : known);
+                route, request.arguments(), Sha256.of(request.body()), request.query().getOrDefault("ticket", otherwise));
+        long endNanos = System.nanoTime() + wait.toNanos();
+        CompletableFuture<Optional<?>> answer = joinOrStart(key, request);
+        while (answer == null) {
+            if (!largeWork.tryAcquire(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                throw new TimeoutException();
+            }
+            largeWork.release();
+            answer = joinOrStart(key, request);
+        }
         try {
-            Optional<?> result = answer.get(wait.toMillis(), TimeUnit.MILLISECONDS);
+            Optional<?> result = answer.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             pending.remove(key, answer);
             return result;
         } catch (ExecutionException e) {
@@ -55,13 +65,33 @@ final class PendingPosts {
         }
     }
 
+    /** Null if the request is large, and must wait for another such to end. */
+    private @Nullable CompletableFuture<Optional<?>> joinOrStart(Key key, Request request) {
+        return pending.compute(
+                key,
+                (_, known) -> known == null || (known.isDone() && key.ticket().equals(NO_TICKET))
+                        ? start(key, request)
+                        : known);
+    }
+
     /** A place is taken until the work has ended and its answer is fetched or forgotten. */
-    private CompletableFuture<Optional<?>> start(Key key, Request request) {
+    private @Nullable CompletableFuture<Optional<?>> start(Key key, Request request) {
         if (pending.size() >= MOST_PENDING && !pending.containsKey(key)) {
             throw new NotLeaderException("more than " + MOST_PENDING + " requests are under way", null);
         }
-        CompletableFuture<Optional<?>> answer =
-                CompletableFuture.supplyAsync(() -> key.route().handler().apply(request), threads);
+        int share = request.isLarge() ? 1 : 0;
+        if (!largeWork.tryAcquire(share)) {
+            return null;
+        }
+        CompletableFuture<Optional<?>> answer = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return key.route().handler().apply(request);
+                    } finally {
+                        largeWork.release(share);
+                    }
+                },
+                threads);
         long keptMillis = key.ticket().equals(NO_TICKET) ? 0 : ANSWER_KEPT.toMillis();
         Executor later = CompletableFuture.delayedExecutor(keptMillis, TimeUnit.MILLISECONDS);
         var _ = answer.whenComplete((_, _) -> later.execute(() -> pending.remove(key, answer)));

@@ -1,5 +1,9 @@
 package reckon.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.nio.charset.CharsetEncoder;
+import java.util.Optional;
+import tools.jackson.core.JsonParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +16,8 @@ import tools.jackson.core.JacksonException;
  * @param arguments what the route's groups matched in the path, decoded
  */
 public record Request(List<String> arguments, Map<String, String> query, String body) {
+    static final int SMALL_BYTES = 256 << 10;
+    static final int MOST_LARGE = 8;
     private static final Duration LONGEST_WAIT = Duration.ofHours(1);
 
     public String argument() {
@@ -20,13 +26,36 @@ public record Request(List<String> arguments, Map<String, String> query, String 
 
     public <T> T bodyAs(Class<T> type) {
         try {
-            return ApiJson.MAPPER.readValue(body, type);
+            requireWholeCharacters();
+            return Optional.ofNullable(ApiJson.MAPPER.readValue(body, type))
+                    .orElseThrow(() ->
+                            new ReckonException(ReckonException.Kind.USAGE, "the request's JSON must be an object"));
         } catch (JacksonException e) {
             throw e.getCause() instanceof ReckonException refusal
                     ? refusal
                     : new ReckonException(
                             ReckonException.Kind.USAGE, "the request's JSON is wrong: " + e.getOriginalMessage(), e);
         }
+    }
+
+    /** JSON can spell half of a surrogate pair, as Python does for a byte that it could not decode. */
+    private void requireWholeCharacters() {
+        CharsetEncoder encoder = UTF_8.newEncoder();
+        try (JsonParser tokens = ApiJson.MAPPER.createParser(body)) {
+            while (tokens.nextToken() != null) {
+                if (!encoder.canEncode(tokens.getString())) {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            "the request's JSON has half of a surrogate pair, which is no character, in `"
+                                    + tokens.streamReadContext().pathAsPointer() + "`");
+                }
+            }
+        }
+    }
+
+    /** Whether it takes so much memory, parsed and planned, that only a few such can be under way. */
+    boolean isLarge() {
+        return body.length() > SMALL_BYTES;
     }
 
     /** The seconds given as {@code ?wait=}. */
