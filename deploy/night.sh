@@ -11,14 +11,16 @@ Hosts with the role audit hold a second store, through which the shards of `expe
 INDEX is this host's line, counted from 0.
 
 Steps:
+  secrets DIR           makes this host's folder, RECKON_CREDENTIALS, with only what its roles need; run it where
+                        DIR is, the folder that `reckon credentials` made, and copy the result to the host
   generate              writes this host's share of the night
   init                  prepares a new ledger; once, before the first start
   start                 starts those of this host's nodes that are down
-  ready                 makes the bucket and waits for all workers (one host is enough)
+  ready                 makes the bucket and waits for all workers (on one coordinator's host)
   upload                puts this host's share of the night into the store; after ready
   bare-reads            times ranged reads of that share with curl, to compare the scan with
   drop-caches           empties the page cache; needs root
-  run KEY [OPTION...]   settles the night and prints its figures (on one host only)
+  run KEY [OPTION...]   settles the night and prints its figures (on one coordinator's host)
   report KEY            prints a run's figures again
   expect                works out the right result with stock DuckDB, in shards; once a night
   check KEY...          holds published runs against that; the first worker prints the verdicts
@@ -26,7 +28,7 @@ Steps:
   stop                  ends this host's nodes
 
 Settings, the same on every host:
-  RECKON_CREDENTIALS    a copy of the folder that `reckon credentials` made, which serves all roles (required)
+  RECKON_CREDENTIALS    this host's folder from the step `secrets` (required)
   NIGHT_DIR             for scratch and logs (/var/tmp/reckon-night)
   NIGHT_STATE_DIR       for the ledger and the store ($NIGHT_DIR/state)
   NIGHT_INPUT           for the share of the night ($NIGHT_DIR/input)
@@ -53,7 +55,7 @@ reckon=$deploy/../bin/reckon
 dir=${NIGHT_DIR:-/var/tmp/reckon-night}
 state=${NIGHT_STATE_DIR:-$dir/state}
 input=${NIGHT_INPUT:-$dir/input}
-credentials=${RECKON_CREDENTIALS:?name the folder that reckon credentials made}
+credentials=${RECKON_CREDENTIALS:?name the folder of the step secrets}
 api_port=7400 worker_port=7410 store_port=9000 audit_port=9100 bucket=night seed=${NIGHT_SEED:-1}
 
 with_role() { awk -v role="$1" '{ for (i = 2; i <= NF; i++) if ($i == role) print $1 }' "$hosts"; }
@@ -79,9 +81,37 @@ gateways=("${gateways[@]/%/:$store_port}")
 audit_gateways=("${audit_stores[@]/#/http://}")
 audit_gateways=("${audit_gateways[@]/%/:$audit_port}")
 ((${#audit_stores[@]} > 0)) || audit_gateways=("${gateways[@]}")
-token=$(<"$credentials/token")
+
+fail() {
+  echo "night.sh: $1" >&2
+  exit 2
+}
+
+secrets() {
+  local cluster_secrets=${1:?name the folder that reckon credentials made} role
+  [[ -s $cluster_secrets/ca.key ]] || fail "$cluster_secrets is not the folder that reckon credentials made"
+  umask 077
+  mkdir "$credentials"
+  [[ -s $cluster_secrets/store-password ]] || od -An -N24 -tx1 /dev/urandom | tr -d ' \n' >"$cluster_secrets/store-password"
+  cp "$cluster_secrets/store-password" "$credentials"
+  for role in coordinator worker; do
+    is $role || continue
+    "$reckon" credentials issue $role --dir "$cluster_secrets" --out "$credentials/issued" >/dev/null
+    mv "$credentials"/issued/* "$credentials"
+    rmdir "$credentials/issued"
+  done
+}
+
+if [[ $step == secrets ]]; then
+  secrets "$@"
+  exit
+fi
+[[ -s $credentials/store-password && ! -e $credentials/ca.key ]] ||
+  fail "RECKON_CREDENTIALS must name this host's own folder, which the step secrets makes"
+[[ ! $step =~ ^(ready|run)$ ]] || is coordinator || fail "$step needs the token, so run it on a coordinator's host"
+password=$(<"$credentials/store-password")
 AWS_ENDPOINT_URL=$(joined "${gateways[@]}")
-export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$token
+export AWS_ENDPOINT_URL AWS_ACCESS_KEY_ID=reckon AWS_SECRET_ACCESS_KEY=$password
 mkdir -p "$dir"/{logs,pids,runs} "$state"
 
 # After a restart of the host, the number in a file may be that of another process.
@@ -126,7 +156,7 @@ start_store() {
   (($# < 4)) || local -x MINIO_STORAGE_CLASS_STANDARD=EC:2
   # Without O_SYNC the store acknowledges an upload before its last rename is on disk.
   MINIO_FS_OSYNC=on MINIO_UPDATE=off MINIO_CALLHOME_ENABLE=off MINIO_BROWSER=off MINIO_CI_CD=on \
-    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$token \
+    MINIO_ROOT_USER=$AWS_ACCESS_KEY_ID MINIO_ROOT_PASSWORD=$password \
     launch "$name" "${MINIO:-minio}" server --quiet --address "$host:$port" "${drives[@]}"
 }
 
@@ -161,7 +191,7 @@ api() {
   local scheme=https
   [[ $1 == 127.* || $1 == localhost ]] && scheme=http
   curl -sf --connect-timeout 2 --max-time 20 --cacert "$credentials/ca.pem" --connect-to "reckon:$api_port:$1:$api_port" \
-    -H @- "$scheme://reckon:$api_port$2" <<<"Authorization: Bearer $token"
+    -H @- "$scheme://reckon:$api_port$2" <<<"Authorization: Bearer $(<"$credentials/token")"
 }
 
 # The others answer with an error that names the leader.
@@ -174,7 +204,7 @@ ask_leader() {
 }
 
 s3() {
-  curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$token"
+  curl -s --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 -K - "$@" <<<"user = $AWS_ACCESS_KEY_ID:$password"
 }
 
 # Takes lines of a path in the stored night, a tab and an option, and spreads them over the gateways, so many at once.
@@ -183,7 +213,7 @@ transfer() {
   while IFS=$'\t' read -r path option; do
     ((turn == index)) || echo next
     printf '%s\n' "url = ${gateways[turn++ % ${#gateways[@]}]}/$stored_input/$path" "$option" "output = /dev/null" \
-      "user = $AWS_ACCESS_KEY_ID:$token" "aws-sigv4 = aws:amz:us-east-1:s3" fail "retry = 5" "max-time = 600" \
+      "user = $AWS_ACCESS_KEY_ID:$password" "aws-sigv4 = aws:amz:us-east-1:s3" fail "retry = 5" "max-time = 600" \
       'header = "x-amz-content-sha256: UNSIGNED-PAYLOAD"' 'write-out = "%{size_download}\n"'
   done | curl --no-progress-meter --fail-early --parallel --parallel-immediate --parallel-max "$1" -K -
 }

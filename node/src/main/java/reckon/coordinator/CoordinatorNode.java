@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.net.FormerTokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,6 +56,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     public CoordinatorNode(CoordinatorConfig config, String warehouse) throws IOException {
         Identity identity = config.credentials().identity(Role.COORDINATOR);
+        FormerTokens.refuse(config.credentials(), config.folder());
         Transport transport = new Transport(
                 Ports.forWorkers(config.address()),
                 identity,

@@ -1,5 +1,7 @@
 package reckon.net;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static reckon.net.Credentials.AUTHORITIES;
 import static reckon.net.Credentials.AUTHORITY_KEY;
 import static reckon.net.Credentials.SHARED_CERTIFICATE;
@@ -25,9 +27,12 @@ import reckon.plan.ReckonException;
 
 /**
  * Makes, hands out and rotates a cluster's secrets. {@code hosts} are the names under which curl and browsers reach the
- * coordinators; they are added to those of the folder's present certificate.
+ * coordinators; every later certificate of the cluster has them too.
  */
 public final class Certificates {
+    /** The names that coordinators were given after the cluster's folder was made, one on each line. */
+    private static final String LATER_HOSTS = "hosts";
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private interface Writing {
@@ -55,6 +60,7 @@ public final class Certificates {
             write(draft.resolve(AUTHORITIES), Files.readString(cluster.authorities()));
             if (role == Role.COORDINATOR) {
                 write(draft.resolve(TOKEN), cluster.token() + "\n");
+                remember(cluster, hosts);
             }
         });
     }
@@ -108,10 +114,25 @@ public final class Certificates {
     private static void certify(Credentials cluster, Role role, List<String> hosts, Path folder)
             throws IOException, GeneralSecurityException {
         List<String> names = hostsOf(cluster.folder().resolve(role + ".pem"));
+        if (role == Role.COORDINATOR) {
+            names.addAll(laterHosts(cluster));
+        }
         names.addAll(hosts);
         Authority.Issued issued = new Authority(cluster.existing(AUTHORITY_KEY)).issue(role, names);
         write(folder.resolve(role + ".key"), issued.key());
         write(folder.resolve(role + ".pem"), issued.certificate());
+    }
+
+    private static void remember(Credentials cluster, List<String> hosts) throws IOException {
+        Set<String> known = new LinkedHashSet<>(laterHosts(cluster));
+        if (known.addAll(hosts)) {
+            write(cluster.folder().resolve(LATER_HOSTS), String.join("\n", known) + "\n");
+        }
+    }
+
+    private static List<String> laterHosts(Credentials cluster) throws IOException {
+        Path file = cluster.folder().resolve(LATER_HOSTS);
+        return Files.exists(file) ? Files.readAllLines(file).stream().filter(host -> !host.isBlank()).toList() : List.of();
     }
 
     private static List<String> hostsOf(Path certificate) throws IOException, GeneralSecurityException {
@@ -149,7 +170,7 @@ public final class Certificates {
         }
     }
 
-    private static void write(Path file, String text) throws IOException {
+    static void write(Path file, String text) throws IOException {
         Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".new");
         Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,8 @@
 package reckon.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.security.KeyException;
+import java.util.List;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
@@ -31,7 +34,15 @@ public record Credentials(Path folder) {
 
     public String token() {
         try {
-            return Files.readString(existing(TOKEN)).strip();
+            Path file = existing(TOKEN);
+            String token = Files.readString(file, ISO_8859_1).strip();
+            if (!token.matches("[ -~]+")) {
+                throw new ReckonException(
+                        USAGE,
+                        file + " must hold the token and nothing else: one line of ASCII, without a note or a byte"
+                                + " order mark");
+            }
+            return token;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -43,6 +54,10 @@ public record Credentials(Path folder) {
         try {
             X509Certificate[] chain = Pem.certificates(identity.certificate()).toArray(X509Certificate[]::new);
             new RoleTrust(identity.authorities(), role).checkClientTrusted(chain, "UNKNOWN");
+            String kind = chain[0].getPublicKey().getAlgorithm();
+            if (!List.of("RSA", "EC").contains(kind)) {
+                throw new KeyException("its key must be RSA or EC, and is " + kind);
+            }
         } catch (GeneralSecurityException | IOException e) {
             throw new ReckonException(
                     USAGE,

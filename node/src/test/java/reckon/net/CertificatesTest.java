@@ -1,5 +1,16 @@
 package reckon.net;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import javax.security.auth.x500.X500Principal;
+import java.time.Instant;
+import java.util.Date;
+import java.math.BigInteger;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -76,6 +87,56 @@ class CertificatesTest {
         assertThatThrownBy(() -> worker.open("other.0", sealed)).hasMessageContaining("is no coordinator's");
         assertThatThrownBy(() -> worker.open("run.0", worker.put("run.0", PLAN)))
                 .hasMessageContaining("is no coordinator's");
+    }
+
+    @Test
+    void aNameThatWasAddedLaterOutlivesARotation() throws Exception {
+        Credentials secrets = Certificates.create(folder.resolve("named"), List.of("alpha"));
+        Certificates.issue(secrets, Role.COORDINATOR, List.of("delta"), folder.resolve("before"));
+        Certificates.rotate(secrets);
+        Credentials after = Certificates.issue(secrets, Role.COORDINATOR, List.of(), folder.resolve("after"));
+        assertThat(chainOf(after)[0].getSubjectAlternativeNames()).contains(List.of(2, "alpha"), List.of(2, "delta"));
+    }
+
+    @Test
+    void aCoordinatorDoesNotGoBackToATokenThatItHasReplaced(@TempDir Path own) throws Exception {
+        Credentials credentials = new Credentials(own);
+        Path state = own.resolve("state");
+        for (String token : List.of("leaked", "leaked", "fresh", "fresh")) {
+            Files.writeString(own.resolve("token"), token + "\r\n");
+            FormerTokens.refuse(credentials, state);
+        }
+        Files.writeString(own.resolve("token"), "leaked\n");
+        assertThatThrownBy(() -> FormerTokens.refuse(credentials, state))
+                .hasMessageContaining("holds a token that was replaced")
+                .hasMessageEndingWith("delete " + state.resolve("tokens-used") + ".");
+
+        Files.delete(state.resolve("tokens-used"));
+        FormerTokens.refuse(credentials, state);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3cret\n# changed in January\n", "\uFEFFs3cret", "s3cret\0", ""})
+    void aFileWithMoreThanTheTokenIsRefusedWithoutShowingIt(String content, @TempDir Path own) throws Exception {
+        Files.writeString(own.resolve("token"), content);
+        assertThatThrownBy(new Credentials(own)::token)
+                .hasMessageContaining("must hold the token and nothing else")
+                .hasMessageNotContaining("s3cret");
+    }
+
+    @Test
+    void aKindOfKeyThatNodesCannotUseIsRefusedByName(@TempDir Path own) throws Exception {
+        KeyPair keys = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        X500Principal name = new X500Principal("OU=worker, CN=own");
+        Instant now = Instant.now();
+        X509Certificate certificate = new JcaX509CertificateConverter()
+                .getCertificate(new JcaX509v3CertificateBuilder(
+                                name, BigInteger.ONE, Date.from(now.minusSeconds(60)), Date.from(now.plusSeconds(600)), name, keys.getPublic())
+                        .build(new JcaContentSignerBuilder("Ed25519").build(keys.getPrivate())));
+        Files.writeString(own.resolve("ca.pem"), Pem.of(certificate));
+        Files.writeString(own.resolve("worker.pem"), Pem.of(certificate));
+        Files.writeString(own.resolve("worker.key"), Pem.of(keys.getPrivate()));
+        assertThatThrownBy(() -> new Credentials(own).identity(Role.WORKER)).hasMessageContaining("must be RSA or EC");
     }
 
     private static X509Certificate[] chainOf(Credentials coordinator) throws Exception {
