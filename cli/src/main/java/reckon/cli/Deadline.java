@@ -59,8 +59,7 @@ final class Deadline {
         }
         try {
             if (!text.contains("T")) {
-                ZonedDateTime today = now.with(LocalTime.parse(text));
-                return (today.isAfter(now) ? today : today.plusDays(1)).toInstant();
+                return next(LocalTime.parse(text), now);
             }
             return text.matches(".*T.*[Z+-].*")
                     ? OffsetDateTime.parse(text).toInstant()
@@ -71,5 +70,16 @@ final class Deadline {
                     "the deadline '" + text + "' is not like 90s, 15m, 06:00 or 2027-01-05T06:00Z",
                     e);
         }
+    }
+
+    /** When summer time ends, an hour's times come twice in a day. */
+    private static Instant next(LocalTime time, ZonedDateTime now) {
+        return Stream.iterate(now.toLocalDate(), day -> day.plusDays(1))
+                .map(day -> ZonedDateTime.of(day, time, now.getZone()))
+                .flatMap(first -> Stream.of(first, first.withLaterOffsetAtOverlap()))
+                .filter(now::isBefore)
+                .findFirst()
+                .orElseThrow()
+                .toInstant();
     }
 }

@@ -35,6 +35,9 @@ public final class Main {
     static final int USAGE = 2;
     static final int UNKNOWN = 3;
 
+    /** What Java puts into an argument for bytes that it cannot decode. */
+    private static final char UNDECODED = '\uFFFD';
+
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             RunCommand.class,
@@ -73,6 +76,9 @@ public final class Main {
         if (arguments.length > 0 && arguments[0].equals("run")) {
             Thread.ofPlatform().name("codecs").daemon().start(Main::buildCodecs);
         }
+        if (arguments.length > 0 && List.of("coordinator", "worker").contains(arguments[0])) {
+            System.setErr(Shown.asLog(System.err));
+        }
         System.exit(execute(arguments));
     }
 
@@ -92,6 +98,15 @@ public final class Main {
                 .toList();
         (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
         boolean json = List.of(arguments).contains("--json");
+        for (String argument : arguments) {
+            if (argument.indexOf(UNDECODED) >= 0) {
+                return report(
+                        USAGE,
+                        "the argument '" + argument + "' could not be read as UTF-8. Save the script, or set the"
+                                + " terminal, in that encoding; this machine also needs the locale C.UTF-8.",
+                        json);
+            }
+        }
         line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpAutoWidth(true)
@@ -122,7 +137,7 @@ public final class Main {
     }
 
     private static int report(int exitCode, @Nullable String error, boolean json) {
-        System.err.println("reckon: " + error);
+        Printer.printError(String.valueOf(error));
         if (json) {
             Map<String, String> answer = new LinkedHashMap<>();
             answer.put("state", exitCode == UNKNOWN ? "unknown" : "failed");

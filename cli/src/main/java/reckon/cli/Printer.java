@@ -13,8 +13,12 @@ final class Printer {
         if (json) {
             printJson(result);
         } else {
-            System.out.println(forPeople.get());
+            System.out.println(Shown.lines(forPeople.get()));
         }
+    }
+
+    static void printError(String error) {
+        System.err.println("reckon: " + Shown.lines(error));
     }
 
     static void printJson(Object result) {

@@ -31,7 +31,7 @@ final class ProgressDisplay implements Consumer<JsonNode>, AutoCloseable {
                 ".".repeat(BAR_WIDTH - filled),
                 progress * 100,
                 (now - startNanos) / 1e9,
-                run.path("waiting_for").asString(run.path("state").asString()));
+                Shown.line(run.path("waiting_for").asString(run.path("state").asString())));
         if (terminal) {
             System.err.print(CLEAR_LINE + line.substring(0, Math.min(line.length(), LINE_WIDTH)));
         } else if (now - nextLogNanos >= 0) {

@@ -58,8 +58,7 @@ final class RunCommand implements Callable<Integer> {
         PipelineRequest request = planning.request(key, due, again);
         JsonNode run = cluster.with(ClusterOptions.PATIENCE, client -> follow(client, request));
         if (run.has("error")) {
-            System.err.println(
-                    "reckon: run " + key + " failed: " + run.path("error").asString());
+            Printer.printError("run " + key + " failed: " + run.path("error").asString());
             if (printer.json) {
                 Printer.printJson(run);
             }

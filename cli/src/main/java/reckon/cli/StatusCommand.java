@@ -75,7 +75,7 @@ final class StatusCommand implements Callable<Integer> {
         }
         if (!view.majority()) {
             lines.add("Runs and series are unknown: " + view.error());
-            return String.join("\n", lines);
+            return Shown.eachOnALine(lines);
         }
         lines.add("Runs");
         view.runs()
@@ -99,7 +99,7 @@ final class StatusCommand implements Callable<Integer> {
         lines.add("Series");
         view.series()
                 .forEachEntry((name, last) -> lines.add(String.format(Locale.ROOT, "  %-24s %d", name, last.asLong())));
-        return String.join("\n", lines);
+        return Shown.eachOnALine(lines);
     }
 
     private static String afterlife(JsonNode run) {

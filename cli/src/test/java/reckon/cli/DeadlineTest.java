@@ -27,6 +27,17 @@ class DeadlineTest {
         assertThat(Deadline.parse(text, NOW)).isEqualTo(instant);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2027-03-28T12:00+02:00, 02:30, 2027-03-29T00:30:00Z",
+        "2027-03-27T23:00+01:00, 04:00, 2027-03-28T02:00:00Z",
+        "2027-10-31T02:45+02:00, 02:30, 2027-10-31T01:30:00Z",
+        "2027-10-30T23:00+02:00, 02:30, 2027-10-31T00:30:00Z"
+    })
+    void aTimeOfDayIsTheNextOneAcrossAChangeOfSummerTime(String now, String text, String instant) {
+        assertThat(Deadline.parse(text, ZonedDateTime.parse(now + "[Europe/Berlin]"))).isEqualTo(instant);
+    }
+
     @Test
     void aTimeOfDayThatHasJustPassedIsSaidToBeTomorrow() {
         assertThat(Deadline.describe(Deadline.parse("22:55", NOW), NOW))

@@ -1,5 +1,9 @@
 package reckon.acceptance.cluster;
 
+import java.io.File;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import reckon.local.Installation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
@@ -44,6 +48,43 @@ class CommandsTest {
     @AfterAll
     static void stop() {
         cluster.close();
+    }
+
+    @Test
+    void argumentsAreUtf8UnderALocaleThatIsNotInstalledAndOtherBytesAreRefused() {
+        Path sql = cluster.pipeline("CREATE TABLE t AS SELECT unicode(getvariable('name')[2]) AS letter;");
+        Function<String, Reckon.Result> typing = bytes -> Reckon.call(Installation.reckon(
+                List.of("bash", "-c", "LC_ALL=kl_GL.UTF-8 exec \"$0\" \"$@\" --set $'name=M" + bytes + "ller'"),
+                Stream.of("run", sql, "--input", cluster.input(), "--key", "locale", "--cluster", cluster.dir(), "--json")
+                        .map(Object::toString)
+                        .toList()));
+        assertThat(typing.apply("\\xfc").expect(2).err()).contains("could not be read as UTF-8");
+        assertThat(table(typing.apply("\\xc3\\xbc").expect(0).json(), "t")).containsExactly("252");
+    }
+
+    @Test
+    void aKeyOrValueSteersNoTerminalAndForgesNoLine() throws IOException {
+        String err = cluster.run("odd\nforged", "CREATE TABLE t AS SELECT 1 AS a; SELECT chr(27) || '[2J' FROM range(1);")
+                .expect(1)
+                .err();
+        assertThat(err).contains("\\u001b[2J").doesNotContain("\033");
+        assertThat(Reckon.call("status", "--cluster", cluster.dir()).expect(0).out())
+                .contains("odd\\nforged")
+                .doesNotContain("\033", "\nforged");
+        StringBuilder logs = new StringBuilder();
+        for (File log : cluster.dir().resolve("logs").toFile().listFiles()) {
+            logs.append(Files.readString(log.toPath()));
+        }
+        assertThat(logs).contains("odd\\nforged").doesNotContain("\033", "\nforged");
+    }
+
+    @Test
+    void anInputFolderMayHaveTheCharactersOfAPattern() throws IOException {
+        cluster.writeInput("night [final]/a.parquet", "SELECT [1, 2] AS legs");
+        Path input = cluster.input().resolve("night [final]");
+        Path sql = cluster.pipeline("CREATE TABLE t AS SELECT legs[2] AS leg FROM 'a.parquet';");
+        assertThat(table(cluster.call("run", sql, "--input", input, "--key", "brackets").expect(0).json(), "t"))
+                .containsExactly("2");
     }
 
     @Test
