@@ -64,7 +64,10 @@ final class CredentialsCommand implements Callable<Integer> {
                     List<String> names)
             throws IOException {
         Credentials issued = Certificates.issue(cluster.credentials(), role, names == null ? List.of() : names, out);
-        return cluster.done(issued, "Wrote a " + role + "'s credentials to " + out + (role == Role.COORDINATOR ? ", with the token in " + cluster.folder : ""));
+        return cluster.done(
+                issued,
+                "Wrote a " + role + "'s credentials to " + out
+                        + (role == Role.COORDINATOR ? ", with the token in " + cluster.folder : ""));
     }
 
     @Command(name = "rotate", description = "Adds a new authority to ca.pem, which signs from now on.")

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keys and errors quote users' text. Its control characters are spelt out, so they steer no terminal and forge no line. */
 final class Shown {
-    private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069&&[^\\t]]");
+    private static final Pattern CONTROL =
+            Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\u202A-\\u202E\\u2066-\\u2069&&[^\\t]]");
 
     private Shown() {}
 
@@ -22,7 +23,8 @@ final class Shown {
                 .replaceAll(found -> Matcher.quoteReplacement(
                         found.group().equals("\n")
                                 ? "\\n"
-                                : String.format(Locale.ROOT, "\\u%04x", found.group().codePointAt(0))));
+                                : String.format(
+                                        Locale.ROOT, "\\u%04x", found.group().codePointAt(0))));
     }
 
     /** For one message, whose line breaks are its own. */

@@ -35,7 +35,8 @@ class DeadlineTest {
         "2027-10-30T23:00+02:00, 02:30, 2027-10-31T00:30:00Z"
     })
     void aTimeOfDayIsTheNextOneAcrossAChangeOfSummerTime(String now, String text, String instant) {
-        assertThat(Deadline.parse(text, ZonedDateTime.parse(now + "[Europe/Berlin]"))).isEqualTo(instant);
+        assertThat(Deadline.parse(text, ZonedDateTime.parse(now + "[Europe/Berlin]")))
+                .isEqualTo(instant);
     }
 
     @Test

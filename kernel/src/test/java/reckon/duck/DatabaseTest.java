@@ -1,11 +1,11 @@
 package reckon.duck;
 
-import java.io.File;
-import java.io.RandomAccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -74,7 +74,8 @@ class DatabaseTest {
                 bytes.write(flipped);
             }
         }
-        assertFails(Kind.TRANSIENT, "came back damaged", () -> database.execute("SELECT bit_xor(h) FROM held", List.of()));
+        assertFails(
+                Kind.TRANSIENT, "came back damaged", () -> database.execute("SELECT bit_xor(h) FROM held", List.of()));
     }
 
     @Test

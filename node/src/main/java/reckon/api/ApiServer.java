@@ -1,10 +1,6 @@
 package reckon.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -12,7 +8,10 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
@@ -104,7 +104,12 @@ public final class ApiServer implements AutoCloseable {
         largeBodies.acquireUninterruptibly();
         try {
             byte[] rest = exchange.getRequestBody().readNBytes(REQUEST_BYTES + 1 - start.length);
-            return reply(exchange, ByteBuffer.allocate(start.length + rest.length).put(start).put(rest).array());
+            return reply(
+                    exchange,
+                    ByteBuffer.allocate(start.length + rest.length)
+                            .put(start)
+                            .put(rest)
+                            .array());
         } finally {
             largeBodies.release();
         }
@@ -114,7 +119,8 @@ public final class ApiServer implements AutoCloseable {
         if (body.length > REQUEST_BYTES) {
             return refuse(
                     413,
-                    "a request may have at most " + (REQUEST_BYTES >> 20) + " MiB. If its list of expected files is that"
+                    "a request may have at most " + (REQUEST_BYTES >> 20)
+                            + " MiB. If its list of expected files is that"
                             + " long, give their count instead, with --expect-files.");
         }
         try {

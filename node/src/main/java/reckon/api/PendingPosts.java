@@ -1,8 +1,5 @@
 package reckon.api;
 
-import org.jspecify.annotations.Nullable;
-import reckon.net.Sha256;
-import java.util.concurrent.Semaphore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import reckon.net.Sha256;
 
 /**
  * Lets a POST outlast its request. So a client can ask for an answer within a moment, and tell a leader that is busy
@@ -45,7 +45,10 @@ final class PendingPosts {
                 ? NO_TICKET
                 : UUID.randomUUID().toString();
         Key key = new Key(
-                route, request.arguments(), Sha256.of(request.body()), request.query().getOrDefault("ticket", otherwise));
+                route,
+                request.arguments(),
+                Sha256.of(request.body()),
+                request.query().getOrDefault("ticket", otherwise));
         long endNanos = System.nanoTime() + wait.toNanos();
         CompletableFuture<Optional<?>> answer = joinOrStart(key, request);
         while (answer == null) {

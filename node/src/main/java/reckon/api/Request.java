@@ -1,14 +1,15 @@
 package reckon.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.charset.CharsetEncoder;
-import java.util.Optional;
-import tools.jackson.core.JsonParser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /**
  * A request that carried the token.

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.net.FormerTokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import reckon.gate.GateMessage;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
+import reckon.net.FormerTokens;
 import reckon.net.Receiver;
 import reckon.net.Seal;
 import reckon.net.Transport;

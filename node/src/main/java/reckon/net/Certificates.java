@@ -1,7 +1,5 @@
 package reckon.net;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static reckon.net.Credentials.AUTHORITIES;
 import static reckon.net.Credentials.AUTHORITY_KEY;
 import static reckon.net.Credentials.SHARED_CERTIFICATE;
@@ -19,7 +17,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.io.FileUtils;
 import reckon.peers.Pem;
 import reckon.peers.Role;
@@ -132,7 +132,11 @@ public final class Certificates {
 
     private static List<String> laterHosts(Credentials cluster) throws IOException {
         Path file = cluster.folder().resolve(LATER_HOSTS);
-        return Files.exists(file) ? Files.readAllLines(file).stream().filter(host -> !host.isBlank()).toList() : List.of();
+        return Files.exists(file)
+                ? Files.readAllLines(file).stream()
+                        .filter(host -> !host.isBlank())
+                        .toList()
+                : List.of();
     }
 
     private static List<String> hostsOf(Path certificate) throws IOException, GeneralSecurityException {

@@ -1,8 +1,6 @@
 package reckon.net;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.security.KeyException;
-import java.util.List;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.io.IOException;
@@ -10,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.KeyException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import reckon.peers.Identity;
 import reckon.peers.Pem;
 import reckon.peers.Role;

@@ -35,7 +35,8 @@ public final class FormerTokens {
             Certificates.write(file, String.join("\n", used) + "\n");
         } catch (IOException e) {
             // A coordinator with a full disk must start, and wait for room.
-            LoggerFactory.getLogger(FormerTokens.class).warn("Cannot note the token's use in {}: {}", file, e.toString());
+            LoggerFactory.getLogger(FormerTokens.class)
+                    .warn("Cannot note the token's use in {}: {}", file, e.toString());
         }
     }
 }

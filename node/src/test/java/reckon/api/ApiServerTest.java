@@ -57,7 +57,8 @@ class ApiServerTest {
 
     @Test
     void textArrivesAsItWasTyped() throws IOException {
-        String fields = "\"variables\":{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":1.10},\"expect_files\":\"900\",\"expect\":null";
+        String fields =
+                "\"variables\":{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":1.10},\"expect_files\":\"900\",\"expect\":null";
         Answer answer = call("/runs", submission(fields).getBytes(UTF_8));
         assertThat(answer.body())
                 .contains("{\"c\":\"Müller 😀\",\"d\":\"\",\"rate\":\"1.10\"}", "\"expect_files\":900")
@@ -68,17 +69,29 @@ class ApiServerTest {
     @Test
     void anotherEncodingIsRefused() throws IOException {
         Answer refusal = new Answer(400, "{\"error\":\"the request is not UTF-8 text\"}");
-        assertThat(call("/runs", submission("\"key\":\"Müller\"").getBytes(ISO_8859_1))).isEqualTo(refusal);
+        assertThat(call("/runs", submission("\"key\":\"Müller\"").getBytes(ISO_8859_1)))
+                .isEqualTo(refusal);
         assertThat(call("/names/M%FCller", null)).isEqualTo(refusal);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "\"expect\":[]", "\"expect\":\"\"", "\"expect\":[null]", "\"expect\":[{\"path\":\"a\",\"bytes\":\"\"}]",
-        "\"expect_files\":\"\"", "\"expect_files\":\" \"", "\"expect_files\":41.9", "\"max_rejects\":\"\"", "\"again\":\"\"",
-        "\"variables\":{\"day\":null}", "\"variables\":{\"day\":\"4\",\"day\":\"5\"}", "\"without\":[null]",
-        "\"variables\":{\"c\":\"M\\udcfcller\"}", "\"variables\":{\"\\udcfc\":\"x\"}"
-    })
+    @ValueSource(
+            strings = {
+                "\"expect\":[]",
+                "\"expect\":\"\"",
+                "\"expect\":[null]",
+                "\"expect\":[{\"path\":\"a\",\"bytes\":\"\"}]",
+                "\"expect_files\":\"\"",
+                "\"expect_files\":\" \"",
+                "\"expect_files\":41.9",
+                "\"max_rejects\":\"\"",
+                "\"again\":\"\"",
+                "\"variables\":{\"day\":null}",
+                "\"variables\":{\"day\":\"4\",\"day\":\"5\"}",
+                "\"without\":[null]",
+                "\"variables\":{\"c\":\"M\\udcfcller\"}",
+                "\"variables\":{\"\\udcfc\":\"x\"}"
+            })
     void aFieldThatWouldHaveToBeGuessedIsRefused(String field) throws IOException {
         assertThat(call("/runs", submission(field).getBytes(UTF_8)).status()).isEqualTo(400);
     }
@@ -99,12 +112,14 @@ class ApiServerTest {
         for (int ticket = 0; ticket <= Request.MOST_LARGE; ticket++) {
             assertThat(call("/slow?wait=0&ticket=" + ticket, large).status()).isEqualTo(202);
         }
-        assertThat(call("/runs", submission("\"key\":\"k\"").getBytes(UTF_8)).status()).isEqualTo(200);
+        assertThat(call("/runs", submission("\"key\":\"k\"").getBytes(UTF_8)).status())
+                .isEqualTo(200);
         assertThat(begun.tryAcquire(Request.MOST_LARGE, 1, TimeUnit.MINUTES)).isTrue();
         assertThat(begun.tryAcquire(200, TimeUnit.MILLISECONDS)).isFalse();
 
         mayEnd.release(Request.MOST_LARGE + 1);
-        assertThat(call("/slow?wait=60&ticket=" + Request.MOST_LARGE, large).status()).isEqualTo(200);
+        assertThat(call("/slow?wait=60&ticket=" + Request.MOST_LARGE, large).status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -113,7 +128,9 @@ class ApiServerTest {
             try (Socket client = new Socket(InetAddress.getLoopbackAddress(), port)) {
                 client.getOutputStream()
                         .write("GET /slow?wait=3600 HTTP/1.1\r\nAuthorization: Bearer t\r\n\r\n".getBytes(UTF_8));
-                assertThat(begun.tryAcquire(1, TimeUnit.MINUTES)).as("poll %d is served", poll).isTrue();
+                assertThat(begun.tryAcquire(1, TimeUnit.MINUTES))
+                        .as("poll %d is served", poll)
+                        .isTrue();
             }
         }
         assertThat(call("/names/a", null).status()).isEqualTo(200);
@@ -134,7 +151,8 @@ class ApiServerTest {
     }
 
     private Answer call(String path, byte[] body) throws IOException {
-        var link = (HttpURLConnection) URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+        var link = (HttpURLConnection)
+                URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
         link.setRequestProperty("Authorization", "Bearer t");
         if (body != null) {
             link.setDoOutput(true);

@@ -1,15 +1,15 @@
 package reckon.sql;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -99,8 +99,9 @@ public record OutputComparison(int tables, List<String> differences) {
     /** Read together, a table's files would all be cast to the columns of the first. */
     private static Optional<String> unlikeFiles(Session session, Path table) {
         Map<String, String> firstWithColumns = new LinkedHashMap<>();
-        for (String found : session.column("FROM glob(" + Sql.literal(Sql.glob(table.toString()) + "/*.parquet") + ")")) {
-String file = String.valueOf(found);
+        for (String found :
+                session.column("FROM glob(" + Sql.literal(Sql.glob(table.toString()) + "/*.parquet") + ")")) {
+            String file = String.valueOf(found);
             firstWithColumns.putIfAbsent(columns(session, read(Sql.glob(file))), file);
         }
         return firstWithColumns.size() < 2

@@ -25,7 +25,8 @@ class BenchmarkScriptTest {
         Path secrets = folder.resolve("secrets");
         Reckon.call("credentials", "--dir", secrets).expect(0);
         List<String> roles = List.of("coordinator", "worker", "store");
-        roles.forEach(role -> step(roles.indexOf(role), role, "secrets", secrets.toString()).expect(0));
+        roles.forEach(role ->
+                step(roles.indexOf(role), role, "secrets", secrets.toString()).expect(0));
 
         assertThat(folder.resolve("coordinator").toFile().list())
                 .containsExactlyInAnyOrder("ca.pem", "coordinator.pem", "coordinator.key", "token", "store-password");
@@ -48,7 +49,8 @@ class BenchmarkScriptTest {
                 Integer.toString(host)));
         command.addAll(List.of(step));
         ProcessBuilder script = Installation.reckon(List.of(), List.of()).command(command);
-        script.environment().put("RECKON_CREDENTIALS", folder.resolve(credentials).toString());
+        script.environment()
+                .put("RECKON_CREDENTIALS", folder.resolve(credentials).toString());
         script.environment().put("NIGHT_DIR", folder.resolve("night").toString());
         return Reckon.call(script);
     }

@@ -1,17 +1,16 @@
 package reckon.acceptance.cluster;
 
-import java.io.File;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import reckon.local.Installation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.local.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** What the commands promise to scripts. Each test has keys and series of its own. */
@@ -55,7 +55,16 @@ class CommandsTest {
         Path sql = cluster.pipeline("CREATE TABLE t AS SELECT unicode(getvariable('name')[2]) AS letter;");
         Function<String, Reckon.Result> typing = bytes -> Reckon.call(Installation.reckon(
                 List.of("bash", "-c", "LC_ALL=kl_GL.UTF-8 exec \"$0\" \"$@\" --set $'name=M" + bytes + "ller'"),
-                Stream.of("run", sql, "--input", cluster.input(), "--key", "locale", "--cluster", cluster.dir(), "--json")
+                Stream.of(
+                                "run",
+                                sql,
+                                "--input",
+                                cluster.input(),
+                                "--key",
+                                "locale",
+                                "--cluster",
+                                cluster.dir(),
+                                "--json")
                         .map(Object::toString)
                         .toList()));
         assertThat(typing.apply("\\xfc").expect(2).err()).contains("could not be read as UTF-8");
@@ -64,7 +73,8 @@ class CommandsTest {
 
     @Test
     void aKeyOrValueSteersNoTerminalAndForgesNoLine() throws IOException {
-        String err = cluster.run("odd\nforged", "CREATE TABLE t AS SELECT 1 AS a; SELECT chr(27) || '[2J' FROM range(1);")
+        String err = cluster.run(
+                        "odd\nforged", "CREATE TABLE t AS SELECT 1 AS a; SELECT chr(27) || '[2J' FROM range(1);")
                 .expect(1)
                 .err();
         assertThat(err).contains("\\u001b[2J").doesNotContain("\033");
@@ -83,7 +93,11 @@ class CommandsTest {
         cluster.writeInput("night [final]/a.parquet", "SELECT [1, 2] AS legs");
         Path input = cluster.input().resolve("night [final]");
         Path sql = cluster.pipeline("CREATE TABLE t AS SELECT legs[2] AS leg FROM 'a.parquet';");
-        assertThat(table(cluster.call("run", sql, "--input", input, "--key", "brackets").expect(0).json(), "t"))
+        assertThat(table(
+                        cluster.call("run", sql, "--input", input, "--key", "brackets")
+                                .expect(0)
+                                .json(),
+                        "t"))
                 .containsExactly("2");
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.local.Installation;
-import java.nio.file.Path;
 import tools.jackson.databind.JsonNode;
 
 /** The example settles one day alone. Each shipment's number says what happens to it over two nights. */
@@ -32,7 +32,8 @@ class SettlementAcrossNightsTest {
 
     @BeforeAll
     static void settleTwoNights(@TempDir Path folder) throws IOException {
-        try (RunningCluster cluster = new RunningCluster(folder, "--workers", 1, "--worker-memory", "600m", "--slots", 1)) {
+        try (RunningCluster cluster =
+                new RunningCluster(folder, "--workers", 1, "--worker-memory", "600m", "--slots", 1)) {
             cluster.writeInput("customers/a.parquet", """
                     SELECT 1::BIGINT AS customer_id, 'Acme' AS name, 'E01' AS entity, 0.19 AS vat_rate, false AS on_hold,
                            TIMESTAMP '2027-01-01' AS updated_at""");
@@ -56,20 +57,24 @@ class SettlementAcrossNightsTest {
     @Test
     void aShipmentThatIsMovedToTheNextDayIsBilledOnce() {
         assertThat(BILLED).contains(MOVED);
-        ExpectedToFail.because("it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(MOVED));
+        ExpectedToFail.because(
+                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(MOVED));
     }
 
     @Test
     void aShipmentThatIsDeliveredAgainOnTheNextDayIsBilledOnce() {
         assertThat(BILLED).contains(DELIVERED_AGAIN);
-        ExpectedToFail.because("it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(DELIVERED_AGAIN));
+        ExpectedToFail.because(
+                "it is billed on both nights", () -> assertThat(BILLED).containsOnlyOnce(DELIVERED_AGAIN));
     }
 
     @Test
     void anEventThatComesWithTheNextNightsFilesIsBilledOrListed() {
-        ExpectedToFail.because("it is passed over", () -> assertThat(
-                        BILLED.contains(LATE) || IN_SUSPENSE.stream().anyMatch(row -> row.startsWith(LATE + ",")))
-                .isTrue());
+        ExpectedToFail.because(
+                "it is passed over",
+                () -> assertThat(BILLED.contains(LATE)
+                                || IN_SUSPENSE.stream().anyMatch(row -> row.startsWith(LATE + ",")))
+                        .isTrue());
     }
 
     private static void settle(RunningCluster cluster, String day, String deliveries) throws IOException {
