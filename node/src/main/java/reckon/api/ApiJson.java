@@ -34,13 +34,13 @@ public final class ApiJson {
             .build();
 
     /** A stored request has an empty list for none. One that is sent must not, since a list can come up empty. */
-    private interface Submitted {
+    interface Submitted {
         @JsonInclude(JsonInclude.Include.NON_EMPTY)
         @JsonDeserialize(converter = SomeFiles.class)
         List<ExpectedFile> expect();
     }
 
-    private static final class SomeFiles extends StdConverter<List<ExpectedFile>, List<ExpectedFile>> {
+    static final class SomeFiles extends StdConverter<List<ExpectedFile>, List<ExpectedFile>> {
         @Override
         public List<ExpectedFile> convert(List<ExpectedFile> files) {
             if (files.isEmpty()) {
