@@ -13,7 +13,7 @@ was copied again the same night, or the check against billing twice is void; and
 
 So the third identifies a file, and the time of writing is kept beside it, outside the identity, as a guard for the
 run. It is checked at every open and after every window, so a file rewritten while it is read fails too. The price is that `touch`
-fails a running run. The hash is CRC32 and CRC32C together: both are intrinsics, so they are fast in a cold JVM, and
+of a file of over 256 KiB fails a running run. The hash is CRC32 and CRC32C together: both are intrinsics, so they are fast in a cold JVM, and
 nobody here is an adversary.
 
 At first every Parquet file was known by its footer alone. A test then corrected one value of a table of three rates,

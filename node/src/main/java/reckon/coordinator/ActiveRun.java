@@ -2,10 +2,14 @@ package reckon.coordinator;
 
 import java.util.List;
 import reckon.api.RunStatus;
+import reckon.input.InputFiles;
 import reckon.ledger.Execution;
 import reckon.ledger.Item;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.RunSettings;
+import reckon.plan.StagePlan;
+import reckon.plan.night.Night;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
 import reckon.schedule.RunRequest;
@@ -26,7 +30,22 @@ record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehou
         List<RoundItem> agreed = execution.agreed().values().stream()
                 .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
                 .toList();
-        return new RunRequest(plan.stages(), settings(), agreed);
+        return new RunRequest(stages(), settings(), agreed);
+    }
+
+    /** A run that is made again is held to the record of what it read, so its input may be a copy. */
+    private StagePlan stages() {
+        StagePlan stages = plan.stages();
+        Night night = run.profile().night();
+        if (!run.state().isCommitted() || night == null || night.input().isEmpty()) {
+            return stages;
+        }
+        return new StagePlan(
+                Lists.map(stages.sources(), InputFiles::withAnyCopy),
+                stages.stages(),
+                stages.edges(),
+                stages.rounds(),
+                stages.tables());
     }
 
     RunStatus.Figures figures(RunFigures work) {

@@ -35,14 +35,16 @@ record InputVersions(Records records, InputFiles input) {
             return night;
         }
         List<Scanned> scans = scansOf(reports);
-        byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
         if (active.run().state().isCommitted()) {
             // It is being made again, and keeps the record that it was committed with.
-            changedSince(active.run(), pinned).ifPresent(path -> {
-                throw new ReckonException(ReckonException.Kind.DATA, path + " has changed since the commit");
-            });
+            InputRecord read = InputRecord.of(input.root(), sources, scans);
+            input.mixedIn(storedRecordOf(active.run()).map(read::and).orElse(read), pinned)
+                    .ifPresent(path -> {
+                        throw new ReckonException(ReckonException.Kind.DATA, path + " has changed since the commit");
+                    });
             return night;
         }
+        byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
         new Delivery(input, active.plan().request().expect())
                 .requireFinished(sources, active.run().admittedAtMillis());
 
@@ -82,15 +84,19 @@ record InputVersions(Records records, InputFiles input) {
         return reports.stream().flatMap(report -> report.scans().stream()).toList();
     }
 
-    /** Fails if the run has mixed different copies of a file, which can take a second reading of it to tell. */
+    /** Fails if the run has mixed versions of a file, which can take a second reading of it to tell. */
     byte[] recordOf(ActiveRun active, List<Scanned> scans) {
         List<Source> sources = active.plan().stages().sources();
         InputRecord record = InputRecord.of(input.root(), sources, scans);
         input.mixedIn(record, InputRecord.pinnedFiles(sources)).ifPresent(path -> {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "The copies of " + path + " differ, and the run has read parts of more than one."
-                            + " Remove the wrong one, or copy the file again.");
+                    input.machines().isEmpty()
+                            ? path
+                                    + " has changed since the run began, and the run has read parts of more than one version."
+                                    + " Repeat the command to read it as it is now."
+                            : "The copies of " + path + " differ, and the run has read parts of more than one."
+                                    + " Remove the wrong one, or copy the file again.");
         });
         return record.encode();
     }
@@ -101,6 +107,10 @@ record InputVersions(Records records, InputFiles input) {
      * @param pinned the files as they are now, with that run's paths and sizes
      */
     Optional<String> changedSince(Run run, SortedMap<String, PinnedFile> pinned) {
+        return storedRecordOf(run).flatMap(record -> input.changedSince(record, pinned));
+    }
+
+    private Optional<InputRecord> storedRecordOf(Run run) {
         Night night = run.profile().night();
         if (night == null || night.input().isEmpty()) {
             return Optional.empty();
@@ -110,6 +120,6 @@ record InputVersions(Records records, InputFiles input) {
                         ReckonException.Kind.DATA,
                         "The input cannot be compared with that of run '%s': the warehouse has lost %s/%s. Restore that file."
                                 .formatted(run.key(), Records.FOLDER, night.input())));
-        return input.changedSince(InputRecord.decode(bytes), pinned);
+        return Optional.of(InputRecord.decode(bytes));
     }
 }

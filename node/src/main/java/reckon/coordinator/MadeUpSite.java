@@ -70,13 +70,7 @@ record MadeUpSite(int number, InputSite local, Function<SurveyRequest, Survey> r
         PinnedFile file = new PinnedFile(model.path(), model.bytes(), model.fingerprint(), model.rows(), 1, List.of());
         Pin asked = request.pin();
         Pin pin = new Pin(
-                asked.format(),
-                file,
-                asked.modifiedMillis(),
-                asked.layout(),
-                asked.constants(),
-                asked.folderKeys(),
-                false);
+                asked.format(), file, asked.times(), asked.layout(), asked.constants(), asked.folderKeys(), false);
         return new SampleRequest(request.root(), false, pin, request.fields(), 0, request.rows(), request.bytes());
     }
 

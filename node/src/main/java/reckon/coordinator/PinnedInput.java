@@ -1,10 +1,12 @@
 package reckon.coordinator;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import reckon.input.InputFiles;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
@@ -12,23 +14,26 @@ import reckon.plan.night.InputRecord;
 
 /** The input of a run's first plan. A run that waits for its turn bills those files, like one that starts at once. */
 final class PinnedInput {
-    private record Version(long bytes, String fingerprint, long writtenMillis) {}
+    /** @param times of the copies that are up, where they can tell more than the fingerprint */
+    private record Version(long bytes, String fingerprint, List<Long> times) {
+        boolean isStill(@Nullable Version now) {
+            return now != null
+                    && bytes == now.bytes
+                    && fingerprint.equals(now.fingerprint)
+                    && (times.isEmpty() || !Collections.disjoint(times, now.times));
+        }
+    }
 
     private final SortedMap<String, Version> versions = new TreeMap<>();
 
     PinnedInput(List<Source> sources) {
-        Map<String, Long> written = new HashMap<>();
+        Map<String, List<Long>> times = new HashMap<>();
         sources.stream()
                 .filter(source -> !source.spec().published())
-                .forEach(source -> written.putAll(InputFiles.writtenMillis(source)));
-        // Of a file on several machines, the time is that of the newest copy which is up.
+                .forEach(source -> times.putAll(InputFiles.tellingTimes(source)));
         InputRecord.pinnedFiles(sources)
                 .forEach((path, file) -> versions.put(
-                        path,
-                        new Version(
-                                file.bytes(),
-                                file.fingerprint(),
-                                file.holders().isEmpty() ? written.getOrDefault(path, 0L) : 0)));
+                        path, new Version(file.bytes(), file.fingerprint(), times.getOrDefault(path, List.of()))));
     }
 
     boolean has(String path) {
@@ -38,7 +43,7 @@ final class PinnedInput {
     void requireUnchangedIn(List<Source> sources) {
         SortedMap<String, Version> now = new PinnedInput(sources).versions;
         versions.forEach((path, version) -> {
-            if (!version.equals(now.get(path))) {
+            if (!version.isStill(now.get(path))) {
                 throw new ReckonException(
                         ReckonException.Kind.DATA,
                         path

@@ -13,6 +13,7 @@ import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
 import reckon.plan.Source;
 import reckon.plan.night.Night;
+import reckon.s3.S3Address;
 
 /** Compares a submission's files with those of runs that look the same to the ledger. Its methods block. */
 record Repeats(Services services, InputVersions versions, Billing billing) {
@@ -43,11 +44,21 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
      */
     Run attach(Run found, String digest, BooleanSupplier deposed) {
         Run run = found;
-        if (run.state().isUndecided() && !run.digest().equals(digest)) {
+        boolean alike = run.digest().equals(digest);
+        Optional<AdmittedPlan> open = openPlanOf(run);
+        // An ETag is no digest of the bytes. A folder's fingerprint is one of some of them.
+        if (!alike
+                && open.filter(plan -> !S3Address.matches(plan.request().input())
+                                && !S3Address.matches(versions.input().root()))
+                        .isPresent()) {
             throw Majority.asMistake(Refused.keyTaken(run.key()));
         }
-        // The run may have read the file before it was written, and then has its hash once it has ended.
-        while (run.state().isUndecided() && isWrittenAfter(run)) {
+        boolean untouched = alike
+                && open.filter(plan -> InputFiles.haveEqualStamps(
+                                plan.stages().sources(), billing.stages().sources()))
+                        .isPresent();
+        // Otherwise only the bytes that the run has read can tell, and it has their hashes once it has ended.
+        while (run.state().isUndecided() && !untouched) {
             if (deposed.getAsBoolean()) {
                 throw services.majority().notLeader();
             }
@@ -107,8 +118,10 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .orElseThrow(() -> services.majority().notLeader());
     }
 
-    private boolean isWrittenAfter(Run run) {
-        return input().flatMap(source -> InputFiles.writtenMillis(source).values().stream())
-                .anyMatch(written -> written > run.admittedAtMillis());
+    private Optional<AdmittedPlan> openPlanOf(Run run) {
+        return services.majority()
+                .read(view -> view.execution(run.id()))
+                .filter(_ -> run.state().isUndecided())
+                .map(execution -> AdmittedPlan.decode(execution.plan()));
     }
 }

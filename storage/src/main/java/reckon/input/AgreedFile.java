@@ -10,6 +10,11 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyedFile;
 import reckon.plan.ReckonException;
@@ -19,15 +24,17 @@ import reckon.plan.Source.PinnedFile;
  * A file on which all sites that hold it agree.
  *
  * @param layout one object for all files of a source with an equal one, since comparing layouts is slow
+ * @param times when its copies were written, each time once and the newest first
+ * @param origin with one stamp for all of its copies
  */
-record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
+record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layout layout) {
     /**
      * Merges the sites' surveys, sorted by path.
      *
      * @param machines the name of each survey's site, or none for one shared site
      */
     static List<AgreedFile> of(List<Survey> surveys, List<String> machines) {
-        Map<String, Copies> files = new HashMap<>();
+        Map<String, Holders> files = new HashMap<>();
         Map<Layout, Layout> shared = new HashMap<>();
         for (int site = 0; site < surveys.size(); site++) {
             // Sizes and votes differ from site to site, and would keep equal layouts from being stored once.
@@ -35,8 +42,8 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
                     .map(layout -> shared.computeIfAbsent(withoutCounts(layout), plain -> plain))
                     .toList();
             for (SurveyedFile found : surveys.get(site).files()) {
-                Copies copies =
-                        files.computeIfAbsent(found.path(), _ -> new Copies(found, layouts.get(found.layout())));
+                Holders copies =
+                        files.computeIfAbsent(found.path(), _ -> new Holders(found, layouts.get(found.layout())));
                 if (!machines.isEmpty()) {
                     copies.add(found, machines.get(site));
                 }
@@ -44,8 +51,25 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
         }
         return files.values().stream()
                 .sorted(Comparator.comparing(copies -> copies.first.path()))
-                .map(Copies::agreed)
+                .map(Holders::agreed)
                 .toList();
+    }
+
+    /** Throws the failure of a file that no site could read, or of a site that could read none if no other has any. */
+    static void requireReadable(
+            List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<String> wanted) {
+        Set<String> readable = files.stream().map(file -> file.file.path()).collect(Collectors.toSet());
+        for (int site = 0; site < surveys.size(); site++) {
+            for (Unreadable copy : surveys.get(site).unreadable()) {
+                ReckonException failure = copy.on(machines.isEmpty() ? "" : machines.get(site));
+                if (copy.path().isEmpty()
+                        ? files.isEmpty()
+                        : wanted.test(copy.path()) && !readable.contains(copy.path())) {
+                    throw failure;
+                }
+                LoggerFactory.getLogger(AgreedFile.class).warn("A copy is passed over. {}", failure.getMessage());
+            }
+        }
     }
 
     boolean hasRows() {
@@ -65,16 +89,18 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
         return layout.withFields(field -> field.withCounts(Math.min(1, field.votes()), 0));
     }
 
-    private static final class Copies {
+    private static final class Holders {
         private final SurveyedFile first;
         private final Layout layout;
         private final List<String> holders = new ArrayList<>();
-        private long modifiedMillis;
+        private final SortedSet<Long> times = new TreeSet<>(Comparator.reverseOrder());
+        private long stamp;
 
-        Copies(SurveyedFile first, Layout layout) {
+        Holders(SurveyedFile first, Layout layout) {
             this.first = first;
             this.layout = layout;
-            modifiedMillis = first.modifiedMillis();
+            times.add(first.modifiedMillis());
+            stamp = first.origin().stamp();
         }
 
         void add(SurveyedFile copy, String machine) {
@@ -85,7 +111,8 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
                                 + " differ. Remove the wrong one, or copy the file again.");
             }
             holders.add(machine);
-            modifiedMillis = Math.max(modifiedMillis, copy.modifiedMillis());
+            times.add(copy.modifiedMillis());
+            stamp += copy.origin().stamp() * (Origin.hashOf(machine) | 1);
         }
 
         AgreedFile agreed() {
@@ -96,7 +123,8 @@ record AgreedFile(PinnedFile file, long modifiedMillis, Layout layout) {
                     first.rows(),
                     first.pieces(),
                     List.copyOf(holders));
-            return new AgreedFile(file, modifiedMillis, layout);
+            return new AgreedFile(
+                    file, List.copyOf(times), new Origin(stamp, first.origin().target()), layout);
         }
     }
 }

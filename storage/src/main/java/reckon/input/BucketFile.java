@@ -1,11 +1,6 @@
 package reckon.input;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import reckon.input.fetch.Prefetch;
 import reckon.input.fetch.Window;
 import reckon.parquet.ByteRange;
-import reckon.plan.ReckonException;
 import reckon.s3.Download;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -101,28 +95,22 @@ final class BucketFile implements OpenFile {
         return true;
     }
 
-    /** A sparse copy, in which only these ranges are filled. */
+    @Override
+    public boolean isLocal() {
+        return false;
+    }
+
     @Override
     public Path localPath(List<ByteRange> ranges) {
         Path copy = Scratch.newPath(".object");
         copies.add(copy);
         List<ByteRange> merged = ByteRange.merged(ranges, size);
-        ByteBuffer buffer = ByteBuffer.allocate(Download.SEGMENT_BYTES);
+
         // The scan's own window may be full of later files.
-        try (FileChannel channel = FileChannel.open(copy, CREATE_NEW, WRITE);
-                OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
+        try (OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
             source.foresee(merged.stream().map(List::of).toList());
-            for (ByteRange range : merged) {
-                for (long at = range.start(); at < range.end(); at += buffer.limit()) {
-                    source.read(at, buffer.clear().limit((int) Math.min(buffer.capacity(), range.end() - at)));
-                    for (buffer.flip(); buffer.hasRemaining(); ) {
-                        channel.write(buffer, at + buffer.position());
-                    }
-                }
-            }
+            SparseCopy.write(source, merged, copy);
             return copy;
-        } catch (IOException e) {
-            throw ReckonException.of("copy " + address + " to " + copy, e);
         }
     }
 

@@ -39,6 +39,7 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, CsvAdmission> csv = new LinkedHashMap<>();
     private final Map<SourceSpec, List<AgreedFile>> examples = new HashMap<>();
     private final Map<SourceSpec, Map<String, TextOrders.Reason>> numbersAsText = new HashMap<>();
+    private final Map<SourceSpec, List<AgreedFile>> delivered = new HashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
@@ -121,11 +122,9 @@ public final class Catalog implements AutoCloseable {
      *
      * @param read its sources, with only the fields that it reads
      */
-    public synchronized void check(Pipeline pipeline, List<Source> read) {
+    public synchronized void check(Pipeline pipeline, List<Source> read, InputFiles files) {
         for (Source source : read) {
-            if (!source.spec().published()) {
-                Conflicts.refuseCopies(source.files());
-            }
+            refuseCopies(source, files);
             Conflicts.refuseColumns(
                     examples.getOrDefault(source.spec(), List.of()),
                     Set.copyOf(Lists.map(source.fields(), field -> Layout.keyOf(field.name()))));
@@ -136,6 +135,11 @@ public final class Catalog implements AutoCloseable {
                             .get(column)))
                     .refuseIn(pipeline);
         }
+    }
+
+    synchronized void refuseCopies(Source source, InputFiles files) {
+        Copies.refuse(
+                delivered.getOrDefault(source.spec(), List.of()), source.spec().format(), files);
     }
 
     private Source admitRejects(SourceSpec spec) {
@@ -164,11 +168,16 @@ public final class Catalog implements AutoCloseable {
         List<String> holders = List.copyOf(byMachine.keySet());
         List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
+        AgreedFile.requireReadable(found, surveys, holders, spec.published() ? _ -> true : wanted);
         List<AgreedFile> files =
                 spec.published() ? PublishedFile.among(found, named) : matches(Glob.allOf(spec), found);
         if (files.isEmpty()) {
             return new Source(
                     spec, SharedFields.declared(spec, options), List.of(), Pins.dialectOf(files, options, false));
+        }
+        if (!spec.published()) {
+            Copies.refusePacked(files);
+            delivered.put(spec, files);
         }
         examples.put(
                 spec,
@@ -206,26 +215,23 @@ public final class Catalog implements AutoCloseable {
                 request, _ -> machines.survey(List.of(request)).get(request));
     }
 
-    /** As in DuckDB, a file that two globs match is read twice. */
     private List<AgreedFile> matches(List<Glob> globs, List<AgreedFile> found) {
-        List<AgreedFile> files = new ArrayList<>();
+        List<AgreedFile> files =
+                found.stream().filter(file -> wanted.test(file.file().path())).toList();
         for (Glob glob : globs) {
-            List<AgreedFile> matching = found.stream()
-                    .filter(file -> wanted.test(file.file().path()))
-                    .filter(file ->
-                            globs.size() == 1 || glob.matches(file.file().path()))
-                    .toList();
-            if (matching.isEmpty()) {
+
+            if (found.stream()
+                            .noneMatch(file -> globs.size() == 1
+                                    || glob.matches(file.file().path()))
+                    || files.isEmpty()) {
                 String where = machines.count() == 0 ? "" : " on any of the " + machines.count() + " machines";
                 throw new ReckonException(
                         USAGE,
                         "No file matches '" + glob + "' under " + input + where
                                 + ". Names that start with . or _ are skipped unless the path spells them out.");
             }
-            files.addAll(matching);
         }
-        files.sort(Comparator.comparing(file -> file.file().path()));
-        return files;
+        return Copies.withoutLinked(files);
     }
 
     /**

@@ -12,36 +12,14 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import reckon.input.csv.CsvDialect;
 import reckon.plan.ReckonException;
-import reckon.plan.Source.PinnedFile;
 import reckon.sql.Sql;
 
 /** What is wrong with files of one source together, though each is right by itself. */
 final class Conflicts {
-    /** What browsers and file managers add to the name of a file or folder. */
-    private static final Pattern COPY_MARK = Pattern.compile(
-            "(?i)(?<=^|/)copy of |( ?\\(\\d+\\)|[- _]+(copy|kopie|copie)( \\d+)?| \\([^/)]*\\bcopy\\b[^/)]*\\)| \\d)+(?=[./]|$)");
-
     /** The name that the second of two namesakes gets. */
     private static final Pattern RENAMED = Pattern.compile("(.*)_(\\d+)");
 
     private Conflicts() {}
-
-    /** Two depots may send equal files, so it takes a name that says so too. */
-    static void refuseCopies(List<PinnedFile> files) {
-        Map<String, List<PinnedFile>> alike =
-                files.stream().filter(file -> file.rows() > 0).collect(Collectors.groupingBy(PinnedFile::fingerprint));
-        for (PinnedFile file : files) {
-            List<PinnedFile> equal = alike.getOrDefault(file.fingerprint(), List.of());
-            String original = equal.size() > 1 ? COPY_MARK.matcher(file.path()).replaceAll("") : file.path();
-            if (!original.equals(file.path())
-                    && equal.stream().anyMatch(other -> other.path().equals(original))) {
-                throw new ReckonException(
-                        DATA,
-                        file.path() + " is a copy of " + original + ", so its rows would count twice. Remove it, or"
-                                + " rename it if they should.");
-            }
-        }
-    }
 
     /**
      * Refuses a column that means one thing in one file and another in the next, or one of two things in one file.

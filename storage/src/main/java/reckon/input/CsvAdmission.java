@@ -73,7 +73,8 @@ final class CsvAdmission {
         return surveyed.stream()
                 .map(file -> new AgreedFile(
                         file.file(),
-                        file.modifiedMillis(),
+                        file.times(),
+                        file.origin(),
                         changed.computeIfAbsent(
                                 file.layout(), layout -> shared.computeIfAbsent(change.apply(layout), same -> same))))
                 .toList();

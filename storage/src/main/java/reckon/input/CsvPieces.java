@@ -18,7 +18,7 @@ final class CsvPieces implements Pieces {
     CsvPieces(Pin pin, OpenFile file) {
         this.pin = pin;
         if (!file.isVersioned()) {
-            Fingerprint.ofCsv(file).check(pin);
+            pin.requireVersion(file, Fingerprint.ofCsv(file));
         }
         reader = new CsvReader(
                 pin.file(), file, Objects.requireNonNull(pin.layout().csv()));

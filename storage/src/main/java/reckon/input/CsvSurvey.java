@@ -45,9 +45,10 @@ final class CsvSurvey {
     }
 
     Survey of(List<Store.Entry> entries) {
-        List<Found> files = Parallel.map(
+        List<Unreadable> unreadable = new ArrayList<>();
+        List<Found> files = Unreadable.without(
+                store,
                 entries,
-                store.parallelism(),
                 entry -> reading(
                         entry,
                         file -> new Found(
@@ -55,7 +56,8 @@ final class CsvSurvey {
                                 file.isVersioned()
                                         ? entry.version()
                                         : Fingerprint.ofCsv(file).text(),
-                                shared(CsvOutline.of(file, options)))));
+                                shared(CsvOutline.of(file, options)))),
+                unreadable);
         vote(
                 CsvVoters.among(
                         files,
@@ -63,7 +65,7 @@ final class CsvSurvey {
                         file -> file.outline.rows() > 0,
                         file -> file.outline.dialect()),
                 options.samplesMore() ? BYTES_OF_A_LARGE_SAMPLE : BYTES_OF_A_SAMPLE);
-        return survey(files);
+        return survey(files, unreadable);
     }
 
     /** Files with the same header hold one copy of it. */
@@ -111,7 +113,7 @@ final class CsvSurvey {
         return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared);
     }
 
-    private Survey survey(List<Found> files) {
+    private Survey survey(List<Found> files, List<Unreadable> unreadable) {
         Function<Found, Layout> layoutOf = file ->
                 byVoter.getOrDefault(file.entry.path(), Objects.requireNonNull(byDialect.get(file.outline.dialect())));
         List<Layout> layouts = new ArrayList<>();
@@ -123,7 +125,7 @@ final class CsvSurvey {
                     layouts.add(withCounts(layout, members));
                 });
         surveyed.sort(Comparator.comparing(SurveyedFile::path));
-        return new Survey(surveyed, layouts);
+        return new Survey(surveyed, layouts, unreadable);
     }
 
     private static SurveyedFile surveyed(Found file, int layout) {
@@ -135,7 +137,8 @@ final class CsvSurvey {
                 file.fingerprint,
                 file.outline.rows(),
                 file.outline.pieces(),
-                layout);
+                layout,
+                entry.origin());
     }
 
     private Layout withCounts(Layout layout, List<Found> files) {

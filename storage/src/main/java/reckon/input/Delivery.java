@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
 import reckon.plan.ReckonException;
@@ -33,7 +32,7 @@ public final class Delivery {
 
     private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
     private static final int BLOCK_BYTES = 1 << 10;
-    private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
+
     private static final int MAX_NAMED = 1_000;
 
     private final InputFiles files;
@@ -125,7 +124,7 @@ public final class Delivery {
                     long written = times.getOrDefault(file.path(), 0L);
                     if (written > millis - LONGEST_STALL.toMillis()
                             && listedBytes(file.path()) == null
-                            && !COMPRESSED.matcher(file.path()).find()) {
+                            && !Copies.isPacked(file.path())) {
                         recent.put(file, written);
                     }
                 }

@@ -45,10 +45,4 @@ final class Fingerprint {
     String text() {
         return HexFormat.of().toHexDigits((first.getValue() << Integer.SIZE) | second.getValue());
     }
-
-    void check(Pin pin) {
-        if (!text().equals(pin.file().fingerprint())) {
-            throw new Failures.Changed("its content is different");
-        }
-    }
 }

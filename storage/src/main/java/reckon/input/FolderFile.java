@@ -20,6 +20,7 @@ final class FolderFile implements OpenFile {
     private final Store.Entry entry;
     private final FileChannel channel;
     private final long modifiedMillis;
+
     private @Nullable DirectReads direct;
 
     FolderFile(Path path, Store.Entry entry) throws IOException {
@@ -30,9 +31,7 @@ final class FolderFile implements OpenFile {
         if (attributes.size() != entry.bytes()) {
             throw new Failures.Changed("it has " + attributes.size() + " bytes instead of " + entry.bytes());
         }
-        if (modifiedMillis > entry.modifiedMillis()) {
-            throw new Failures.Changed("it was written at " + attributes.lastModifiedTime());
-        }
+
         channel = FileChannel.open(path);
     }
 
@@ -62,6 +61,11 @@ final class FolderFile implements OpenFile {
     }
 
     @Override
+    public long modifiedMillis() {
+        return modifiedMillis;
+    }
+
+    @Override
     public void bypassCache() {
         if (entry.bytes() >= MIN_READ_AHEAD_BYTES) {
             direct = DirectReads.open(path).orElse(null);
@@ -81,6 +85,11 @@ final class FolderFile implements OpenFile {
     }
 
     @Override
+    public boolean isLocal() {
+        return true;
+    }
+
+    @Override
     public void checkUnchanged() {
         try {
             BasicFileAttributes now = Files.readAttributes(path, BasicFileAttributes.class);
@@ -94,6 +103,7 @@ final class FolderFile implements OpenFile {
 
     @Override
     public void close() {
+
         try (channel) {
             if (direct != null) {
                 direct.close();

@@ -78,13 +78,25 @@ final class FolderStore implements Store {
                 }
             }
         } else if (attributes.isRegularFile() && matches) {
-            found.add(entryOf(path, attributes));
+            listed(location, path, attributes).ifPresent(found::add);
         } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
             try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
                 for (Path child : children) {
                     visit(child, (path.isEmpty() ? "" : path + "/") + child.getFileName(), glob, found);
                 }
             }
+        }
+    }
+
+    /** @param real where it lies, once links are followed */
+    private Optional<Entry> listed(Path real, String path, BasicFileAttributes attributes) throws IOException {
+        String target = root.toRealPath().relativize(real).toString();
+        try {
+            Origin origin = new Origin(Origin.hashOf(stampOf(real)), target.equals(path) ? "" : target);
+            return Optional.of(new Entry(
+                    path, attributes.size(), attributes.lastModifiedTime().toMillis(), "", origin));
+        } catch (NoSuchFileException removedSinceTheListing) {
+            return Optional.empty();
         }
     }
 
@@ -124,16 +136,20 @@ final class FolderStore implements Store {
         return new Entry(path, attributes.size(), attributes.lastModifiedTime().toMillis(), "");
     }
 
-    /** A tool can set the time of writing back, but not the time of the last change. */
     @Override
     public String stamp(Entry entry) {
         try {
-            return new TreeMap<>(Files.readAttributes(root.resolve(entry.path()), "unix:ino,ctime,lastModifiedTime"))
-                    .values()
-                    .toString();
+            return stampOf(root.resolve(entry.path()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A tool can set the time of writing back, but not the time of the last change. */
+    private static String stampOf(Path file) throws IOException {
+        return new TreeMap<>(Files.readAttributes(file, "unix:ino,ctime,lastModifiedTime"))
+                .values()
+                .toString();
     }
 
     @Override

@@ -12,13 +12,14 @@ import reckon.plan.night.FileRead;
 /** A file that hashes what is read of it. */
 final class HashedFile implements OpenFile {
     private final OpenFile file;
-    private final String path;
+    private final Store store;
+    private final Store.Entry entry;
     private final String stamp;
     private final ReadHash hash;
 
     HashedFile(Store store, Store.Entry entry) {
-        path = entry.path();
-        // Taken first, so that a write in between makes it stale rather than wrong.
+        this.store = store;
+        this.entry = entry;
         stamp = store.stamp(entry);
         file = store.open(entry);
         hash = new ReadHash(file.size());
@@ -30,7 +31,26 @@ final class HashedFile implements OpenFile {
     }
 
     FileRead soFar() {
-        return hash.result(path, stamp);
+        return hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
+    }
+
+    /** A stamp vouches only for what was read between two sights of it. */
+    private boolean hasItsStamp() {
+        try {
+            return store.stamp(entry).equals(stamp);
+        } catch (UncheckedIOException gone) {
+            return false;
+        }
+    }
+
+    @Override
+    public long modifiedMillis() {
+        return file.modifiedMillis();
+    }
+
+    @Override
+    public boolean isLocal() {
+        return file.isLocal();
     }
 
     @Override
@@ -44,7 +64,7 @@ final class HashedFile implements OpenFile {
     @Override
     public Path localPath(List<ByteRange> ranges) {
         Path local = file.localPath(ranges);
-        try (OpenFile copy = new FolderFile(local, new Store.Entry(path, Files.size(local), Long.MAX_VALUE, ""))) {
+        try (OpenFile copy = new FolderFile(local, new Store.Entry(entry.path(), Files.size(local), 0, ""))) {
             ranges.forEach(range -> hash.read(copy, range.start(), Math.min(range.end(), copy.size())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import reckon.input.Inspection.Found;
 import reckon.input.Inspection.Wanted;
 import reckon.plan.ReckonException;
@@ -36,9 +37,38 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         Pins pins = new Pins(source);
         Map<String, Long> times = new HashMap<>();
         for (int file = 0; file < source.files().size(); file++) {
-            times.put(source.files().get(file).path(), pins.get(file).modifiedMillis());
+            times.put(source.files().get(file).path(), pins.timesOf(file).getFirst());
         }
         return times;
+    }
+
+    /** By path, when the copies of each file were written. A small file has none, since its fingerprint says all. */
+    public static Map<String, List<Long>> tellingTimes(Source source) {
+        Pins pins = new Pins(source);
+        Map<String, List<Long>> times = new HashMap<>();
+        for (int file = 0; file < source.files().size(); file++) {
+            PinnedFile pinned = source.files().get(file);
+            times.put(pinned.path(), pinned.bytes() > Fingerprint.WHOLE_BYTES ? pins.timesOf(file) : List.of());
+        }
+        return times;
+    }
+
+    /** Whether two pinnings with equal fingerprints have met the very same copies, untouched in between. */
+    public static boolean haveEqualStamps(List<Source> first, List<Source> second) {
+        List<Optional<String>> stamps = stampsOf(first);
+        return stamps.stream().allMatch(Optional::isPresent) && stamps.equals(stampsOf(second));
+    }
+
+    private static List<Optional<String>> stampsOf(List<Source> sources) {
+        return sources.stream()
+                .filter(source -> !source.spec().published())
+                .map(Pins::stampsOf)
+                .toList();
+    }
+
+    /** Lets scans read copies with other times and ETags. What they read must then be compared with an earlier record. */
+    public static Source withAnyCopy(Source source) {
+        return source.spec().published() ? source : Pins.withAnyCopy(source);
     }
 
     /** A file that was written after that time, and of which a fingerprint covers only some parts. */
@@ -78,13 +108,15 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
         List<Wanted> doubtful = new ArrayList<>();
         for (InputRecord.File file : record.files()) {
             String now = Objects.requireNonNull(pinned.get(file.path())).fingerprint();
-            if (!now.equals(file.fingerprint()) && areComparable(record.root(), file.fingerprint(), now)) {
+            boolean versioned = S3Address.matches(record.root());
+            if (!now.equals(file.fingerprint()) && !versioned && !S3Address.matches(root)) {
                 return Optional.of(file.path());
             }
-            if (!file.reads().stream().allMatch(read -> read.stamp().equals(now))) {
-                doubtful.add(new Wanted(file.path(), file.reads()));
+            if (!versioned || !now.equals(file.fingerprint())) {
+                doubtful.add(new Wanted(file.path(), file.reads(), versioned ? file.fingerprint() : "", List.of()));
             }
         }
+        doubtful.removeIf(file -> file.reads().isEmpty() && file.version().isEmpty());
         Set<String> untouched = new HashSet<>();
         ask(
                 doubtful,
@@ -99,62 +131,86 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 pinned);
     }
 
-    /** A file of which a run read parts of several copies, and no copy has them all. */
+    /** A file of which a run read parts under several stamps, and no copy has them all. */
     public Optional<String> mixedIn(InputRecord record, SortedMap<String, PinnedFile> pinned) {
         return withoutACopyAsRead(
                 record.files().stream()
-                        .filter(file -> file.bytes() > Fingerprint.WHOLE_BYTES
-                                && Objects.requireNonNull(pinned.get(file.path()))
-                                                .holders()
-                                                .size()
-                                        > 1
-                                && file.reads().stream()
-                                                .map(FileRead::stamp)
-                                                .distinct()
-                                                .count()
-                                        > 1)
+                        .filter(this::mayBeMixed)
                         .map(file -> new Wanted(file.path(), file.reads()))
                         .toList(),
                 pinned);
     }
 
-    /** The ETag of an upload in parts has a dash, and depends on the size of the parts. */
-    private boolean areComparable(String formerRoot, String formerFingerprint, String fingerprint) {
-        return S3Address.matches(formerRoot) == S3Address.matches(root)
-                && !formerFingerprint.contains("-")
-                && !fingerprint.contains("-");
+    private boolean mayBeMixed(InputRecord.File file) {
+        Set<String> stamps = file.reads().stream().map(FileRead::stamp).collect(Collectors.toSet());
+        boolean checkedWhole = file.bytes() <= Fingerprint.WHOLE_BYTES && !S3Address.matches(root);
+        return stamps.contains(FileRead.NO_STAMP) || (stamps.size() > 1 && !checkedWhole);
     }
 
-    /** Asks one holder after the other, since the first nearly always settles it. */
+    /** By path, a digest of each of the starts with these lengths. */
+    Map<String, List<String>> digestsOf(Map<PinnedFile, List<Long>> starts) {
+        SortedMap<String, PinnedFile> pinned = new TreeMap<>();
+        starts.keySet().forEach(file -> pinned.put(file.path(), file));
+        List<Wanted> wanted = pinned.values().stream()
+                .map(file -> new Wanted(file.path(), List.of(), "", Objects.requireNonNull(starts.get(file))))
+                .toList();
+        Map<String, Found> found = readInTurn(wanted, pinned);
+        requireAnswers(wanted, found);
+        return found.values().stream().collect(Collectors.toMap(Found::path, Found::digests));
+    }
+
     private Optional<String> withoutACopyAsRead(List<Wanted> files, SortedMap<String, PinnedFile> pinned) {
+        Map<String, Found> found = readInTurn(files, pinned);
+        Optional<String> differing = found.values().stream()
+                .filter(file -> !file.asRead())
+                .map(Found::path)
+                .min(String::compareTo);
+        if (differing.isEmpty()) {
+            requireAnswers(files, found);
+        }
+        return differing;
+    }
+
+    private void requireAnswers(List<Wanted> files, Map<String, Found> found) {
+        files.stream()
+                .map(Wanted::path)
+                .filter(path -> !found.containsKey(path))
+                .findFirst()
+                .ifPresent(path -> {
+                    throw machines.isEmpty()
+                            ? new ReckonException(ReckonException.Kind.DATA, path + " is missing.")
+                            : new ReckonException(TRANSIENT, "No machine with " + path + " answers and can read it.");
+                });
+    }
+
+    /** Asks one holder after the other until one has what was read, since the first nearly always settles it. */
+    private Map<String, Found> readInTurn(List<Wanted> files, SortedMap<String, PinnedFile> pinned) {
         Function<String, List<String>> holders = path -> Objects.requireNonNull(pinned.get(path)).holders().stream()
                 .filter(holder -> machines.get(holder) != null)
                 .toList();
         int turns = files.stream()
                 .mapToInt(file -> holders.apply(file.path()).size())
                 .reduce(1, Math::max);
-        Set<String> seen = new HashSet<>();
-        Set<String> same = new HashSet<>();
+        Map<String, Found> last = new HashMap<>();
         List<Wanted> open = files;
         for (int turn = 0; turn < turns && !open.isEmpty(); turn++) {
             int asked = turn;
-            Consumer<Found> take = found -> {
-                seen.add(found.path());
-                addIf(found.asRead(), found.path(), same);
-            };
-            ask(open, path -> inTurn(holders.apply(path), path.hashCode() + asked), true, take, () -> false);
-            open = open.stream().filter(file -> !same.contains(file.path())).toList();
+            ask(
+                    open,
+                    path -> inTurn(holders.apply(path), path.hashCode() + (long) asked),
+                    true,
+                    found -> last.put(found.path(), found),
+                    () -> false);
+            open = open.stream()
+                    .filter(file -> Optional.ofNullable(last.get(file.path()))
+                            .filter(Found::asRead)
+                            .isEmpty())
+                    .toList();
         }
-        Optional<String> differing =
-                open.stream().map(Wanted::path).filter(seen::contains).findFirst();
-        if (differing.isEmpty() && !open.isEmpty()) {
-            throw new ReckonException(
-                    TRANSIENT, "No machine with " + open.getFirst().path() + " answers.");
-        }
-        return differing;
+        return last;
     }
 
-    private static List<String> inTurn(List<String> holders, int turn) {
+    private static List<String> inTurn(List<String> holders, long turn) {
         return holders.isEmpty() ? holders : List.of(holders.get(Math.floorMod(turn, holders.size())));
     }
 
@@ -174,7 +230,12 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             return;
         }
         if (machines.isEmpty()) {
-            shared.inspect(new Inspection(root, files, mayRead)).forEach(take);
+            for (Found found : shared.inspect(new Inspection(root, files, mayRead))) {
+                if (found.failure() != null) {
+                    throw found.failure().on("");
+                }
+                take.accept(found);
+            }
             return;
         }
         SortedMap<String, List<Wanted>> shares = new TreeMap<>();
@@ -190,7 +251,10 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             }
         });
         while (replies.outstanding() > 0 && !enough.getAsBoolean()) {
-            replies.next(Long.MAX_VALUE).flatMap(Replies.Reply::answer).ifPresent(found -> found.forEach(take));
+            replies.next(Long.MAX_VALUE).flatMap(Replies.Reply::answer).stream()
+                    .flatMap(List::stream)
+                    .filter(found -> found.failure() == null)
+                    .forEach(take);
         }
     }
 }

@@ -42,11 +42,27 @@ public interface InputSite {
     record ListedObject(String path, long bytes, String version) {}
 
     /** @param files sorted by path */
-    record Survey(List<SurveyedFile> files, List<Layout> layouts) {}
+    record Survey(List<SurveyedFile> files, List<Layout> layouts, List<Unreadable> unreadable) {
+        public Survey(List<SurveyedFile> files, List<Layout> layouts) {
+            this(files, layouts, List.of());
+        }
+    }
 
     /** @param layout an index into the survey's layouts, since most files share theirs */
     record SurveyedFile(
-            String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {}
+            String path,
+            long bytes,
+            long modifiedMillis,
+            String fingerprint,
+            long rows,
+            int pieces,
+            int layout,
+            Origin origin) {
+        public SurveyedFile(
+                String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {
+            this(path, bytes, modifiedMillis, fingerprint, rows, pieces, layout, Origin.NONE);
+        }
+    }
 
     /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields, or fewer in {@code bytes}. */
     record SampleRequest(

@@ -1,62 +1,137 @@
 package reckon.input;
 
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
+import reckon.input.csv.Unpacked;
+import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
 
 /**
- * Asks a site whether it has some files, and whether they are still what a run read.
+ * Asks a site whether it has some files, and what they hold. A file is unchanged if the same copy has the same stamp. In
+ * every other case its bytes decide.
  *
  * @param mayRead false to go by stamps alone
  */
 public record Inspection(String root, List<Wanted> files, boolean mayRead) {
-    public record Wanted(String path, List<FileRead> reads) {}
+    /** What the time for a digest of a whole file is reckoned by. */
+    private static final long LARGE_FILE_BYTES = 8L << 30;
 
-    /** @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read */
-    public record Found(String path, long bytes, boolean asRead) {}
+    private static final int BUFFER_BYTES = 4 << 20;
 
-    private record Present(Store.Entry entry, List<FileRead> reads) {}
+    /**
+     * @param version the ETag that it had when it was read, or empty
+     * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
+     */
+    public record Wanted(String path, List<FileRead> reads, String version, List<Long> starts) {
+        Wanted(String path, List<FileRead> reads) {
+            this(path, reads, "", List.of());
+        }
+    }
+
+    /**
+     * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
+     * @param failure if there is one, the rest says nothing
+     */
+    public record Found(
+            String path,
+            long bytes,
+            boolean asRead,
+            List<String> digests,
+            @Nullable Unreadable failure) {}
+
+    private record Present(Store.Entry entry, Wanted wanted) {}
 
     /** The most that the site may have to read. */
     public long bytesToRead() {
         return !mayRead
                 ? 0
                 : files.stream()
-                        .flatMap(file -> file.reads().stream())
-                        .mapToLong(ReadHash::bytesOf)
+                        .mapToLong(file -> file.reads().stream()
+                                        .mapToLong(ReadHash::bytesOf)
+                                        .sum()
+                                + file.starts().stream()
+                                        .mapToLong(bytes -> Math.min(bytes, LARGE_FILE_BYTES))
+                                        .sum())
                         .sum();
     }
 
     /** @param check throws if the root or one of these files is off limits */
     List<Found> answer(Store store, Consumer<List<Store.Entry>> check) {
         check.accept(List.of());
-        List<Present> present = Parallel.map(files, store.parallelism(), file -> find(store, file)).stream()
+        Queue<Found> failed = new ConcurrentLinkedQueue<>();
+        List<Present> present = Parallel.map(
+                        files,
+                        store.parallelism(),
+                        file -> reading(file, () -> store.find(file.path()), failed)
+                                .flatMap(entry -> entry)
+                                .map(entry -> new Present(entry, file)))
+                .stream()
                 .flatMap(Optional::stream)
                 .toList();
         check.accept(present.stream().map(Present::entry).toList());
-        return Parallel.map(present, store.parallelism(), file -> compare(store, file.entry(), file.reads()));
+        List<Optional<Found>> found = Parallel.map(
+                present,
+                store.parallelism(),
+                file -> reading(file.wanted(), () -> examine(store, file.entry(), file.wanted()), failed));
+        return Stream.concat(found.stream().flatMap(Optional::stream), failed.stream())
+                .toList();
     }
 
-    private static Optional<Present> find(Store store, Wanted wanted) {
-        return Failures.reading(wanted.path(), () -> store.find(wanted.path()))
-                .map(entry -> new Present(entry, wanted.reads()));
+    private static <T> Optional<T> reading(Wanted file, Supplier<T> work, Queue<Found> failed) {
+        return Unreadable.unless(
+                file.path(),
+                () -> Failures.reading(file.path(), work),
+                failure -> failed.add(new Found(file.path(), 0, false, List.of(), failure)));
     }
 
-    private Found compare(Store store, Store.Entry entry, List<FileRead> reads) {
-        boolean asRead = reads.isEmpty() || Failures.reading(entry.path(), () -> isAsRead(store, entry, reads));
-        return new Found(entry.path(), entry.bytes(), asRead);
+    private Found examine(Store store, Store.Entry entry, Wanted wanted) {
+        List<String> digests = Lists.map(wanted.starts(), bytes -> {
+            try (OpenFile file = store.open(entry)) {
+                return Unpacked.digestOf(file, bytes);
+            }
+        });
+        return new Found(entry.path(), entry.bytes(), isAsRead(store, entry, wanted), digests, null);
     }
 
-    private boolean isAsRead(Store store, Store.Entry entry, List<FileRead> reads) {
+    private boolean isAsRead(Store store, Store.Entry entry, Wanted wanted) {
+        if (wanted.reads().isEmpty() && wanted.version().isEmpty()) {
+            return true;
+        }
         String stamp = store.stamp(entry);
-        List<FileRead> ofOtherCopies =
-                reads.stream().filter(read -> !read.stamp().equals(stamp)).toList();
+        List<FileRead> ofOtherCopies = wanted.reads().stream()
+                .filter(read -> !read.stamp().equals(stamp))
+                .toList();
         if (!mayRead) {
-            return ofOtherCopies.size() < reads.size();
+            return ofOtherCopies.size() < wanted.reads().size();
         }
         try (OpenFile file = store.open(entry)) {
-            return ofOtherCopies.stream().allMatch(read -> ReadHash.matches(read, file));
+            return ofOtherCopies.stream().allMatch(read -> ReadHash.matches(read, file))
+                    && !differsInUnreadBytes(entry, wanted, file);
         }
+    }
+
+    /** Of those, only the former ETag tells, and only in a store whose ETags are seen to be the MD5 of the content. */
+    private static boolean differsInUnreadBytes(Store.Entry entry, Wanted wanted, OpenFile file) {
+        if (!file.isVersioned()
+                || wanted.version().isEmpty()
+                || wanted.version().equals(entry.version())
+                || (wanted.version() + entry.version()).contains("-")
+                || ReadHash.coverAll(wanted.reads(), file.size())) {
+            return false;
+        }
+        MessageDigest digest = DigestUtils.getMd5Digest();
+        for (long at = 0; at < file.size(); at += BUFFER_BYTES) {
+            digest.update(file.read(at, (int) Math.min(BUFFER_BYTES, file.size() - at)));
+        }
+        return entry.version().contains(HexFormat.of().formatHex(digest.digest()));
     }
 }

@@ -2,9 +2,7 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -36,8 +34,6 @@ final class Listing {
 
     /** What such tables call the folders between their own and their files. */
     private static final Pattern INSIDE_A_TABLE = Pattern.compile("[^=]+=.*|data|bucket-\\d+");
-
-    private static final Pattern COMPRESSED = Pattern.compile("(?i)\\.(gz|zst)\\z");
 
     static final String UP = "../";
 
@@ -92,22 +88,7 @@ final class Listing {
                             + " file. Move it away, start its name with _, or choose files with a glob such as '"
                             + glob.explicit() + "'.");
         }
-        refuseUnpackedCopies();
         return found;
-    }
-
-    /** Packing or unpacking a file often leaves both forms, and each row would count twice. */
-    private void refuseUnpackedCopies() {
-        Map<String, String> byPlainName = new HashMap<>();
-        for (String path : found.keySet()) {
-            String other = byPlainName.put(COMPRESSED.matcher(path).replaceFirst(""), path);
-            if (other != null) {
-                throw new ReckonException(
-                        DATA,
-                        "'" + glob + "' matches both " + other + " and " + path + ", which by name are one file."
-                                + " Remove one, or rename it if its rows are others.");
-            }
-        }
     }
 
     private void refuseTables(Consumer<String> explore, int threads) {

@@ -2,6 +2,7 @@ package reckon.input;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -48,6 +49,12 @@ public final class LocalSite implements InputSite, AutoCloseable {
 
     @Override
     public Survey survey(SurveyRequest request) {
+        List<Unreadable> failure = new ArrayList<>();
+        return Unreadable.unless("", () -> describe(request), failure::add)
+                .orElseGet(() -> new Survey(List.of(), List.of(), failure));
+    }
+
+    private Survey describe(SurveyRequest request) {
         check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
         List<ListedObject> listed = request.listed();

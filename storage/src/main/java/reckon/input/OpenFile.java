@@ -10,6 +10,11 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 
+    /** When it had last been written as it was opened, unless it is versioned. */
+    default long modifiedMillis() {
+        return 0;
+    }
+
     /**
      * Says all that will be read from now on, for a store that must be asked far ahead.
      *
@@ -25,6 +30,9 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
 
     /** A file for DuckDB that has at least these ranges, until this one is closed. */
     Path localPath(List<ByteRange> ranges);
+
+    /** Whether {@link #localPath} is the file itself. Otherwise it is a {@link SparseCopy}, which the caller may change. */
+    boolean isLocal();
 
     /** Throws if what was read so far may have come from another version. */
     void checkUnchanged();

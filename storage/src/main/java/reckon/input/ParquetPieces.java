@@ -15,6 +15,7 @@ import reckon.input.types.Conversion;
 import reckon.parquet.ByteRange;
 import reckon.parquet.Checksums;
 import reckon.parquet.ColumnReader;
+import reckon.parquet.Excerpt;
 import reckon.parquet.Footer;
 import reckon.parquet.Footer.RowGroup;
 import reckon.parquet.JoinedFiles;
@@ -26,9 +27,13 @@ import reckon.sql.Sql;
 
 /** The row groups of a pinned Parquet file, and the choice between our own reader and DuckDB's. */
 final class ParquetPieces implements Pieces {
+    /** Samples serve only estimates, and are taken on the leader, whose disk no input may fill. */
+    private static final long MAX_SAMPLE_COPY_BYTES = 256 << 20;
+
     private final Pin pin;
     private final OpenFile file;
     private final Footer footer;
+    private final byte[] footerBytes;
     private final ByteRange footerRange;
 
     ParquetPieces(Pin pin, OpenFile file) {
@@ -40,8 +45,9 @@ final class ParquetPieces implements Pieces {
         this.pin = pin;
         this.file = file;
         if (!file.isVersioned()) {
-            Fingerprint.ofParquet(file, bytes).check(pin);
+            pin.requireVersion(file, Fingerprint.ofParquet(file, bytes));
         }
+        footerBytes = bytes;
         footer = Footer.parse(bytes, Integer.MAX_VALUE);
         footerRange = new ByteRange(file.size() - bytes.length, file.size());
         JoinedFiles.refuse(file, footer, footerRange.start());
@@ -82,7 +88,7 @@ final class ParquetPieces implements Pieces {
     private BatchStream query(int first, int end, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
         List<RowGroup> groups = footer.groups().subList(first, end);
         List<ParquetColumn> columns = wanted.stream().map(this::columnOf).toList();
-        Path path = localPath(groups, columns);
+        Path path = localPath(first, end, columns);
         try (LocalCopy copy = new LocalCopy(path, file.size())) {
             Checksums.verify(copy, groups, columns, workspace);
         } catch (IOException e) {
@@ -111,19 +117,32 @@ final class ParquetPieces implements Pieces {
         while (end < footer.groupCount() && rowsBefore(end) - rowsBefore(piece) < rows) {
             end++;
         }
-        return table(
-                localPath(
-                        footer.groups().subList(piece, end),
-                        wanted.stream().map(footer.columns()::get).toList()),
-                piece,
-                end,
-                "");
+        List<ParquetColumn> columns = wanted.stream().map(footer.columns()::get).toList();
+        long bytes = rangesOf(piece, end, columns).stream()
+                .mapToLong(ByteRange::length)
+                .sum();
+        if (!file.isLocal() && bytes > MAX_SAMPLE_COPY_BYTES) {
+            end = piece;
+        }
+        return table(localPath(piece, end, columns), piece, end, "");
     }
 
-    private Path localPath(List<RowGroup> groups, List<ParquetColumn> columns) {
-        List<ByteRange> ranges = new ArrayList<>(List.of(footerRange));
-        groups.forEach(group -> ranges.addAll(ParquetRows.rangesOf(group, columns)));
-        return file.localPath(ranges);
+    /** A copy lists only these row groups, since it has holes for the others. */
+    private Path localPath(int first, int end, List<ParquetColumn> columns) {
+        Path path = file.localPath(rangesOf(first, end, columns));
+        if (!file.isLocal()) {
+            SparseCopy.replaceEnd(
+                    path,
+                    footerRange.start(),
+                    Excerpt.footer(footerBytes, first, end, rowsBefore(end) - rowsBefore(first)));
+        }
+        return path;
+    }
+
+    private List<ByteRange> rangesOf(int first, int end, List<ParquetColumn> columns) {
+        return footer.groups().subList(first, end).stream()
+                .flatMap(group -> ParquetRows.rangesOf(group, columns).stream())
+                .toList();
     }
 
     /** The file's columns in their order as c0, c1 and so on. Only those of the local path may be read. */
@@ -133,7 +152,7 @@ final class ParquetPieces implements Pieces {
         String reader = "read_parquet(" + Sql.literal(Glob.escape(path.toString()))
                 + Layout.arguments(pin.layout().options()) + options + ") AS stored(" + names + ")";
         long rows = rowsBefore(end) - rowsBefore(first);
-        if (rows == footer.rows()) {
+        if (rows == footer.rows() || !file.isLocal()) {
             return reader;
         }
         // A stored column of that name hides DuckDB's row numbers, by which it skips row groups.

@@ -79,8 +79,9 @@ final class ParquetSurvey {
     Survey of(List<Store.Entry> entries) {
         SequencedMap<Group, Integer> numbers = new LinkedHashMap<>();
         List<SurveyedFile> files = new ArrayList<>();
-        for (Found found : Parallel.map(
-                entries, store.parallelism(), entry -> Failures.reading(entry.path(), () -> read(entry)))) {
+        List<Unreadable> unreadable = new ArrayList<>();
+        for (Found found : Unreadable.without(
+                store, entries, entry -> Failures.reading(entry.path(), () -> read(entry)), unreadable)) {
             files.add(new SurveyedFile(
                     found.entry().path(),
                     found.entry().bytes(),
@@ -88,9 +89,10 @@ final class ParquetSurvey {
                     found.fingerprint(),
                     found.rows(),
                     found.pieces(),
-                    numbers.computeIfAbsent(found.group(), _ -> numbers.size())));
+                    numbers.computeIfAbsent(found.group(), _ -> numbers.size()),
+                    found.entry().origin()));
         }
-        return new Survey(files, numbers.keySet().stream().map(this::layout).toList());
+        return new Survey(files, numbers.keySet().stream().map(this::layout).toList(), unreadable);
     }
 
     private Found read(Store.Entry entry) {

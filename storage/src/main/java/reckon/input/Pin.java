@@ -2,6 +2,8 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import reckon.input.types.Widening;
@@ -15,22 +17,43 @@ import reckon.sql.Sql;
 /**
  * All that a reader needs to know of one pinned file.
  *
- * @param modifiedMillis the newest among its copies. It guards a run against a rewrite that the fingerprint cannot see,
- *     but is no part of the fingerprint, or a night that was copied again would pass for a new one and be billed twice.
+ * @param times when its copies were written, or none if any copy will do. They show a rewrite that the fingerprint cannot,
+ *     but are no part of the fingerprint, or a night that was copied again would pass for a new one and be billed twice.
  * @param constants the columns that come from its path, by {@link Layout#keyOf key}, as SQL
  * @param folderKeys likewise, but as its folders spell them
  */
 public record Pin(
         Format format,
         PinnedFile file,
-        long modifiedMillis,
+        List<Long> times,
         Layout layout,
         SortedMap<String, String> constants,
         SortedMap<String, String> folderKeys,
         boolean unionByName) {
 
     Store.Entry entry() {
-        return new Store.Entry(file.path(), file.bytes(), modifiedMillis, file.fingerprint());
+        return new Store.Entry(file.path(), file.bytes(), 0, file.fingerprint());
+    }
+
+    /** The copy to read. If any will do, an object may have been uploaded again. */
+    Store.Entry entryIn(Store store) {
+        return !times.isEmpty()
+                ? entry()
+                : store.find(file.path())
+                        .filter(now -> now.bytes() == file.bytes())
+                        .orElseGet(this::entry);
+    }
+
+    /** Bytes decide where the fingerprint covers them all. Of a larger file, any other time may mean other bytes. */
+    void requireVersion(OpenFile open, Fingerprint fingerprint) {
+        if (!fingerprint.text().equals(file.fingerprint())) {
+            throw new Failures.Changed("its content is different");
+        }
+        if (file.bytes() > Fingerprint.WHOLE_BYTES
+                && !times.isEmpty()
+                && !times.contains(Pins.clamped(open.modifiedMillis()))) {
+            throw new Failures.Changed("it is now dated " + Instant.ofEpochMilli(open.modifiedMillis()));
+        }
     }
 
     /**

@@ -4,9 +4,12 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Source;
 import reckon.sql.Sql;
@@ -14,6 +17,13 @@ import reckon.sql.Sql;
 /** Keeps what readers need in {@link Source#dialect}. A task decodes only what concerns its own files. */
 final class Pins {
     private static final String FILES = "files";
+    /** For each file, by how much its other copies are older than the newest. Without this key, none is. */
+    private static final String OLDER = "older";
+    /** A hash of the stamps of the files that a fingerprint covers only in part. */
+    private static final String STAMPS = "stamps";
+    /** Set if what is read will be compared with a record, so that any copy of a file will do. */
+    private static final String ANY_COPY = "any_copy";
+
     private static final String LAYOUT = "layout.";
     private static final String FILENAME = "filename";
     private static final String HIVE = "hive";
@@ -26,9 +36,11 @@ final class Pins {
     private static final Map<String, Layout> DECODED = new ConcurrentHashMap<>();
 
     private final Source source;
+    private final List<String> older;
 
     Pins(Source source) {
         this.source = source;
+        older = source.dialect().containsKey(OLDER) ? List.of(entry(OLDER).split(";", -1)) : List.of();
     }
 
     static SortedMap<String, String> dialectOf(List<AgreedFile> files, ReadOptions options, boolean hive) {
@@ -42,9 +54,20 @@ final class Pins {
                 numbers.put(file.layout(), number);
                 dialect.put(LAYOUT + number, Json.TEXT.writeValueAsString(file.layout()));
             }
-            index.append(digits(number, LAYOUT_DIGITS)).append(digits(file.modifiedMillis(), TIME_DIGITS));
+            index.append(digits(number, LAYOUT_DIGITS))
+                    .append(digits(file.times().getFirst(), TIME_DIGITS));
         }
         dialect.put(FILES, index.toString());
+        if (files.stream().anyMatch(file -> file.times().size() > 1)) {
+            dialect.put(OLDER, files.stream().map(Pins::olderCopies).collect(Collectors.joining(";")));
+        }
+        dialect.put(
+                STAMPS,
+                Long.toHexString(files.stream()
+                        .filter(file -> file.file().bytes() > Fingerprint.WHOLE_BYTES)
+                        .mapToLong(file -> file.origin().stamp()
+                                * (Origin.hashOf(file.file().path()) | 1))
+                        .sum()));
         options.filenameColumn().ifPresent(name -> dialect.put(FILENAME, name));
         // Where only some files lie in such folders, a column that one lacks is its folder's key rather than NULL.
         boolean fillsGaps = options.unionByName()
@@ -53,6 +76,39 @@ final class Pins {
         dialect.put(HIVE, Boolean.toString(hive || fillsGaps));
         dialect.put(UNION, Boolean.toString(options.unionByName()));
         return dialect;
+    }
+
+    private static String olderCopies(AgreedFile file) {
+        return file.times().stream()
+                .skip(1)
+                .map(time -> Long.toString(clamped(file.times().getFirst()) - clamped(time), RADIX))
+                .collect(Collectors.joining(","));
+    }
+
+    static Source withAnyCopy(Source source) {
+        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
+        dialect.put(ANY_COPY, "");
+        return new Source(source.spec(), source.fields(), source.files(), dialect);
+    }
+
+    static Optional<String> stampsOf(Source source) {
+        return Optional.ofNullable(source.dialect().get(STAMPS));
+    }
+
+    /** When the copies of a file were written, the newest first. */
+    List<Long> timesOf(int file) {
+        int start = file * (LAYOUT_DIGITS + TIME_DIGITS) + LAYOUT_DIGITS;
+        long newest = Long.parseLong(entry(FILES), start, start + TIME_DIGITS, RADIX);
+        Stream<String> ages = older.isEmpty() || older.get(file).isEmpty()
+                ? Stream.of()
+                : Stream.of(older.get(file).split(","));
+        return Stream.concat(Stream.of(newest), ages.map(age -> newest - Long.parseLong(age, RADIX)))
+                .toList();
+    }
+
+    /** A time as it is kept. */
+    static long clamped(long millis) {
+        return Math.clamp(millis, 0, Math.powExact((long) RADIX, TIME_DIGITS) - 1);
     }
 
     Pin get(int file) {
@@ -69,11 +125,11 @@ final class Pins {
             String prefix = source.spec().published() ? "published/" : "";
             constants.put(Layout.keyOf(entry(FILENAME)), Sql.literal(prefix + pinned.path()));
         }
-        long modifiedMillis = Long.parseLong(entry(FILES), time, time + TIME_DIGITS, RADIX);
+
         return new Pin(
                 source.spec().format(),
                 pinned,
-                modifiedMillis,
+                source.dialect().containsKey(ANY_COPY) ? List.of() : timesOf(file),
                 layout,
                 constants,
                 folderKeys,

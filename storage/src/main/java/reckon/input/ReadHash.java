@@ -1,10 +1,14 @@
 package reckon.input;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 import reckon.plan.night.FileRead;
 
@@ -33,21 +37,39 @@ final class ReadHash {
     /** Whether the file has the bytes that were read then. It reads just those. */
     static boolean matches(FileRead read, RandomAccess file) {
         ReadHash hash = new ReadHash(file.size());
-        long start = 0;
-        for (int i = 0; i < read.extents().length; i += 2) {
-            start += read.extents()[i];
-            hash.read(file, start, start + read.extents()[i + 1]);
-            start += read.extents()[i + 1];
+        for (ByteRange range : rangesOf(read)) {
+            if (range.end() > file.size()) {
+                return false;
+            }
+            hash.read(file, range.start(), range.end());
         }
         return hash.crc == read.crc();
     }
 
-    static long bytesOf(FileRead read) {
-        long bytes = 0;
-        for (int i = 1; i < read.extents().length; i += 2) {
-            bytes += read.extents()[i];
+    static boolean coverAll(List<FileRead> reads, long fileBytes) {
+        long covered = 0;
+        for (ByteRange range : reads.stream()
+                .flatMap(read -> rangesOf(read).stream())
+                .sorted(Comparator.comparingLong(ByteRange::start))
+                .toList()) {
+            covered = range.start() <= covered ? Math.max(covered, range.end()) : covered;
         }
-        return bytes;
+        return covered == fileBytes;
+    }
+
+    private static List<ByteRange> rangesOf(FileRead read) {
+        List<ByteRange> ranges = new ArrayList<>();
+        long end = 0;
+        for (int i = 0; i < read.extents().length; i += 2) {
+            long start = end + read.extents()[i];
+            end = start + read.extents()[i + 1];
+            ranges.add(new ByteRange(start, end));
+        }
+        return ranges;
+    }
+
+    static long bytesOf(FileRead read) {
+        return rangesOf(read).stream().mapToLong(ByteRange::length).sum();
     }
 
     void read(RandomAccess file, long start, long end) {

@@ -98,7 +98,7 @@ final class SplitQueue implements AutoCloseable {
 
     private Opened open(int index) {
         Pin pin = pins.get(splits.get(index).file());
-        HashedFile file = new HashedFile(store, pin.entry());
+        HashedFile file = new HashedFile(store, pin.entryIn(store));
         try {
             if (!cached) {
                 file.bypassCache();

@@ -103,7 +103,10 @@ public final class SpreadSite implements InputSite {
             layouts.addAll(survey.layouts());
         }
         files.sort(Comparator.comparing(SurveyedFile::path));
-        return new Survey(files, layouts);
+        return new Survey(
+                files,
+                layouts,
+                surveys.stream().flatMap(survey -> survey.unreadable().stream()).toList());
     }
 
     @Override

@@ -13,7 +13,11 @@ interface Store {
      * @param path relative to the root
      * @param version what the store guarantees to change with the content; empty if it has no such thing
      */
-    record Entry(String path, long bytes, long modifiedMillis, String version) {}
+    record Entry(String path, long bytes, long modifiedMillis, String version, Origin origin) {
+        Entry(String path, long bytes, long modifiedMillis, String version) {
+            this(path, bytes, modifiedMillis, version, Origin.NONE);
+        }
+    }
 
     static Store at(String root, boolean published) {
         return S3Address.matches(root)
@@ -33,7 +37,7 @@ interface Store {
     /** A file of the warehouse that is this root, without a listing. */
     Optional<Entry> find(PublishedFile file);
 
-    /** Throws {@link Failures.Changed}, here or at a read, if the file is no longer the entry's. */
+    /** Throws {@link Failures.Changed}, here or at a read, if the file no longer has the entry's size or version. */
     OpenFile open(Entry entry);
 
     /** What the files that one scan opens have fetched ahead, if they are far away. */

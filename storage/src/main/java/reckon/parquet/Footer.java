@@ -153,8 +153,8 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
                     }
                 }
                 case 3 -> chunk = chunk(thrift);
-                case 4, 6 -> index = thrift.zigzag();
-                case 5, 7 -> end = Math.max(end, index + thrift.zigzag());
+                case 4, 6 -> index = thrift.numberOr(0);
+                case 5, 7 -> end = Math.max(end, index + thrift.numberOr(0));
                 default -> thrift.skip();
             }
         }
@@ -188,12 +188,12 @@ public record Footer(List<ParquetColumn> columns, ByteBuffer schema, long rows, 
                 case 6 -> uncompressed = thrift.zigzag();
                 case 7 -> length = thrift.zigzag();
                 case 9 -> data = thrift.zigzag();
-                case 11 -> dictionary = thrift.zigzag();
+                case 11 -> dictionary = thrift.numberOr(0);
                 case 12 -> {
                     bounds = new Bounds(thrift.bytes, thrift.position);
                     thrift.skip();
                 }
-                case 14, 15 -> bloomEnd += thrift.zigzag();
+                case 14, 15 -> bloomEnd += thrift.numberOr(0);
                 default -> thrift.skip();
             }
         }

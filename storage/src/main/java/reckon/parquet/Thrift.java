@@ -20,6 +20,7 @@ final class Thrift extends ByteCursor {
     private static final int BINARY = 8;
     private static final int LIST = 9;
     private static final int SET = 10;
+    private static final int MAP = 11;
     private static final int STRUCT = 12;
     private static final int MAX_DEPTH = 32;
 
@@ -73,6 +74,20 @@ final class Thrift extends ByteCursor {
         skip(type, 0);
     }
 
+    /** Passes over an element of a list of structs. */
+    void skipStruct() {
+        skip(STRUCT, 0);
+    }
+
+    /** Thrift's rule is to pass over a field of another type than expected, as forks have used some numbers otherwise. */
+    long numberOr(long absent) {
+        if (type == I32 || type == I64) {
+            return zigzag();
+        }
+        skip();
+        return absent;
+    }
+
     private void skip(int valueType, int depth) {
         if (depth > MAX_DEPTH) {
             throw new MalformedParquetException("its metadata is nested too deeply");
@@ -88,6 +103,14 @@ final class Thrift extends ByteCursor {
                 int elementType = type <= FALSE ? BYTE : type;
                 for (int i = 0; i < size; i++) {
                     skip(elementType, depth + 1);
+                }
+            }
+            case MAP -> {
+                long size = varint();
+                int types = size == 0 ? 0 : unsignedByte();
+                for (long i = 0; i < size; i++) {
+                    skip(Math.max(BYTE, types >> 4), depth + 1);
+                    skip(Math.max(BYTE, types & 0xf), depth + 1);
                 }
             }
             case STRUCT -> {

@@ -59,6 +59,16 @@ public final class Trailer {
                 : file.read(file.size() - footerBytes, footerBytes);
     }
 
+    /** The end of a file with this metadata. */
+    static byte[] after(byte[] metadata) {
+        return ByteBuffer.allocate(metadata.length + BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(metadata)
+                .putInt(metadata.length)
+                .put(MAGIC)
+                .array();
+    }
+
     /** A whole Parquet file with a {@link Footer#schema} and no rows. */
     public static byte[] emptyFile(ByteBuffer schema) {
         int length = BEFORE_SCHEMA.length + schema.remaining() + AFTER_SCHEMA.length;

@@ -27,6 +27,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.InputRecord;
 import reckon.s3.FaultyProxy;
 import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
@@ -145,6 +146,41 @@ class BucketInputTest extends InputFixture {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"i", "file_row_number"})
+    void aNestedColumnIsReadFromAnyRowGroups(String first) throws Exception {
+        upload(input.copy(
+                "SELECT i AS " + first + ", [i] AS list, hash(i) FROM range(100000) t(i)",
+                "a.parquet",
+                "ROW_GROUP_SIZE 20480"));
+        Input.assertSameRows(scan(pin(Input.spec("a.parquet")), "list"), input.scan(input.pin("a.parquet"), "list"));
+    }
+
+    @Test
+    void anotherETagProvesNoChange() throws Exception {
+
+        upload(input.copy(
+                "SELECT i, md5(i::VARCHAR) AS t FROM range(40000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
+        Source source = pin(Input.spec("a.parquet"));
+        Scanner scanner = scanner(source, "i");
+        assertThat(Input.rows(scanner)).hasSize(40_000);
+        InputRecord record = InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)));
+        InputRecord.File read = record.files().getFirst();
+        try (LocalSite site = site()) {
+            InputFiles files = new InputFiles(root.toString(), site, new TreeMap<>());
+            InputRecord inParts = new InputRecord(
+                    record.root(), List.of(new InputRecord.File(read.path(), read.bytes(), "ab-2", read.reads())));
+            assertThat(files.changedSince(inParts, InputRecord.pinnedFiles(List.of(source))))
+                    .isEmpty();
+            byte[] bytes = Files.readAllBytes(input.root.resolve("a.parquet"));
+            bytes[bytes.length * 3 / 4] ^= 1;
+            s3.put(root.resolve("a.parquet"), bytes);
+            assertThat(files.changedSince(record, InputRecord.pinnedFiles(List.of(pin(Input.spec("a.parquet"))))))
+                    .contains("a.parquet");
+            assertThat(scan(InputFiles.withAnyCopy(source), "i")).hasSize(40_000);
+        }
+    }
+
     private record Worker(Function<SurveyRequest, CompletableFuture<Optional<List<Survey>>>> answer)
             implements RemoteSite {
         @Override
@@ -189,8 +225,12 @@ class BucketInputTest extends InputFixture {
     }
 
     private List<String> scan(Source source, String... names) {
+        return Input.rows(scanner(source, names));
+    }
+
+    private Scanner scanner(Source source, String... names) {
         Store store = new BucketStore(s3, root.toString(), source.spec().published());
         Selection selection = new Selection(Input.columns(source, names), List.of());
-        return Input.rows(new Scanner(store, source, Input.pieces(source), selection, input.queries, true));
+        return new Scanner(store, source, Input.pieces(source), selection, input.queries, true);
     }
 }

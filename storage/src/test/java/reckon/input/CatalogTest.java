@@ -62,9 +62,8 @@ class CatalogTest extends InputFixture {
         Path inside = input.copy("SELECT 1 AS a", "real/a.parquet");
         Files.createSymbolicLink(input.root.resolve("today"), inside.getParent());
         Files.createSymbolicLink(input.root.resolve("real/loop"), input.root);
-        assertThat(input.pin("**/*.parquet").files())
-                .extracting("path")
-                .containsExactly("real/a.parquet", "today/a.parquet");
+        assertThat(input.pin("**/*.parquet").files()).extracting("path").containsExactly("real/a.parquet");
+        assertThat(input.pin("today/*.parquet").files()).extracting("path").containsExactly("today/a.parquet");
 
         Source pinned = input.pin("real/a.parquet");
         Path outside = Files.move(inside, input.root.resolveSibling("a.parquet"));

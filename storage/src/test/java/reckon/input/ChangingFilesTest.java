@@ -10,11 +10,14 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,8 @@ import reckon.parquet.Footer;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Scanned;
 
 class ChangingFilesTest extends InputFixture {
     @ParameterizedTest
@@ -156,5 +161,63 @@ class ChangingFilesTest extends InputFixture {
                 new Selection(Input.columns(source), List.of()),
                 input.queries,
                 true));
+    }
+
+    @Test
+    void anOlderVersionOfALargeFileIsNoticedAndATouchOfASmallOneIsNone() throws Exception {
+        Path large = input.write("a.csv", "a\n" + "1\n".repeat(500_000));
+        Path small = input.write("b.csv", "a\n1\n");
+        Source first = input.pin("a.csv");
+        Source second = input.pin("b.csv");
+        Files.setLastModifiedTime(large, FileTime.fromMillis(1_000));
+        Files.setLastModifiedTime(small, FileTime.fromMillis(System.currentTimeMillis() + 5_000));
+        assertFails(DATA, () -> input.scan(first), "a.csv has changed");
+        assertThat(input.scan(second)).containsExactly("1");
+        assertThat(input.scan(InputFiles.withAnyCopy(first))).hasSize(500_000);
+    }
+
+    @Test
+    void versionsWithOneSizeAndTimeAreToldApartByTheirBytes() throws Exception {
+        String text = "a\n" + "1\n".repeat(500_000);
+        Path file = input.write("a.csv", text);
+        Source source = input.pin("a.csv");
+        Scanned before = scanned(source, () -> {});
+        swap(file, text);
+        assertThat(InputFiles.haveEqualStamps(List.of(source), List.of(input.pin("a.csv"))))
+                .isFalse();
+        assertThat(InputFiles.haveEqualStamps(List.of(input.pin("a.csv")), List.of(input.pin("a.csv"))))
+                .isTrue();
+        assertThat(mixed(source, before, scanned(source, () -> {}))).isEmpty();
+        Scanned during = scanned(source, () -> swap(file, text.substring(0, 100_000) + "2" + text.substring(100_001)));
+        assertThat(mixed(source, during)).contains("a.csv");
+        assertThat(mixed(source, before, scanned(source, () -> {}))).contains("a.csv");
+    }
+
+    private void swap(Path file, String text) throws IOException {
+        Path other = Files.setLastModifiedTime(input.write("other", text), Files.getLastModifiedTime(file));
+        Files.move(other, file, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private Scanned scanned(Source source, IORunnable meanwhile) throws IOException {
+        Scanner scanner = Scanner.open(
+                input.root.toString(),
+                source,
+                Input.pieces(source),
+                Input.columns(source),
+                List.of(),
+                input.queries,
+                true);
+        assertThat(scanner.next()).isNotNull();
+        meanwhile.run();
+        assertThat(Input.rows(scanner)).isNotEmpty();
+        return scanner.scanned(0);
+    }
+
+    private Optional<String> mixed(Source source, Scanned... scans) {
+        String root = input.root.toString();
+        return new InputFiles(root, input.site, new TreeMap<>())
+                .mixedIn(
+                        InputRecord.of(root, List.of(source), List.of(scans)),
+                        InputRecord.pinnedFiles(List.of(source)));
     }
 }

@@ -88,33 +88,4 @@ class FoldersTest extends InputFixture {
             assertFails(DATA, () -> list(storeAt(inside), Format.PARQUET, "**/*.parquet"), name, "../");
         }
     }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFileBesideItsCompressedFormIsRefused(boolean bucket) throws Exception {
-        Store store = store(bucket, "a/1.csv", "a/1.csv.gz", "a/b/1.csv.gz");
-        assertFails(DATA, () -> list(store, Format.CSV, "a"), "a/1.csv and a/1.csv.gz");
-        assertThat(list(store, Format.CSV, "**/*.gz")).hasSize(2);
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "n/a (1).csv",
-                "n/a(2).csv",
-                "n/a - Copy (2).csv",
-                "n/a copy.csv",
-                "n/a 2.csv",
-                "n/a (conflicted copy 2027-01-04).csv",
-                "n/Copy of a.csv",
-                "n (1)/a.csv"
-            })
-    void aCopyIsRefusedIfBothNameAndContentSaySo(String copy) throws Exception {
-        input.write("n/a.csv", "id\n1\n");
-        input.write("n/b.csv", "id\n1\n");
-        input.write(copy, "id\n2\n");
-        Conflicts.refuseCopies(input.pin("**/*.csv").files());
-        input.write(copy, "id\n1\n");
-        assertFails(DATA, () -> Conflicts.refuseCopies(input.pin("**/*.csv").files()), copy + " is a copy of n/a.csv");
-    }
 }

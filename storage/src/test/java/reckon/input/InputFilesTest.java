@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.input.InputSite.Sample;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
@@ -34,6 +41,8 @@ class InputFilesTest {
 
     private final List<Inspection> asked = new ArrayList<>();
     private final SortedMap<String, RemoteSite> machines = new TreeMap<>();
+    private final Set<String> broken = new HashSet<>();
+    private final LocalSite site = new LocalSite(this::storeAt);
     private Input input;
     private InputFiles files;
 
@@ -49,6 +58,7 @@ class InputFilesTest {
 
     @AfterEach
     void close() throws Exception {
+        site.close();
         input.close();
     }
 
@@ -85,6 +95,38 @@ class InputFilesTest {
                 .hasMessageContaining("a.csv is still being written: it went from 5 to 7 bytes");
     }
 
+    @Test
+    void eachCopyMustHaveATimeThatWasPinned() throws IOException {
+        Files.setLastModifiedTime(input.root.resolve("a/x.parquet"), FileTime.fromMillis(5_000));
+        Source source = pin();
+        assertThat(mixed(read(source, "a", "b"))).isEmpty();
+        Files.setLastModifiedTime(input.root.resolve("b/x.parquet"), FileTime.fromMillis(6_000));
+        assertThatThrownBy(() -> read(source, "a", "b")).hasMessageContaining("x.parquet has changed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void anUnreadableCopyGivesWayToAnother(String bad) throws IOException {
+        InputRecord record = read("a", "b");
+        SortedMap<String, Source.PinnedFile> pinned = InputRecord.pinnedFiles(List.of(pin()));
+        broken.add(input.root.resolve(bad).toString());
+        assertThat(files.mixedIn(record, pinned)).isEmpty();
+        assertThat(pin().files().getFirst().holders()).hasSize(1).doesNotContain(bad);
+        List.of("a", "b").forEach(name -> broken.add(input.root.resolve(name).toString()));
+        assertThatThrownBy(this::pin).hasMessageContainingAll("On a", "x.parquet", "disk gone");
+    }
+
+    private Store storeAt(String root, boolean published) {
+        Store folder = Store.at(root, published);
+        return (Store) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("open") && broken.contains(root)) {
+                        throw new UncheckedIOException(new IOException("disk gone"));
+                    }
+                    return method.invoke(folder, arguments);
+                });
+    }
+
     private void write(String machine, String first, String second) throws IOException {
         input.copy(
                 ROWS.formatted(first, second),
@@ -101,7 +143,10 @@ class InputFilesTest {
 
     /** Each row group on the machine of its turn. */
     private InputRecord read(String... readers) {
-        Source source = pin();
+        return read(pin(), readers);
+    }
+
+    private InputRecord read(Source source, String... readers) {
         List<Scanned> scans = new ArrayList<>();
         for (int piece = 0; piece < readers.length; piece++) {
             Scanner scanner = Scanner.open(
@@ -135,8 +180,8 @@ class InputFilesTest {
 
         @Override
         public CompletableFuture<Optional<List<Survey>>> survey(List<SurveyRequest> requests) {
-            return answer(List.of(input.site.survey(
-                    new SurveyRequest(root, requests.getFirst().spec()))));
+            return answer(List.of(
+                    site.survey(new SurveyRequest(root, requests.getFirst().spec()))));
         }
 
         @Override
@@ -147,7 +192,7 @@ class InputFilesTest {
         @Override
         public CompletableFuture<Optional<List<Inspection.Found>>> inspect(Inspection inspection) {
             asked.add(inspection);
-            return answer(input.site.inspect(new Inspection(root, inspection.files(), inspection.mayRead())));
+            return answer(site.inspect(new Inspection(root, inspection.files(), inspection.mayRead())));
         }
 
         @Override

@@ -31,8 +31,9 @@ final class JdbcQueries implements Queries, AutoCloseable {
     final List<String> asked = new ArrayList<>();
     private final Connection connection;
 
+    /** As in a task, no filter reaches a reader. */
     JdbcQueries(List<Path> folders) throws SQLException {
-        connection = Databases.open(Databases.Settings.reading(folders));
+        connection = Databases.open(new Databases.Settings(1, 0, null, "UTC", folders, "filter_pushdown"));
     }
 
     @Override

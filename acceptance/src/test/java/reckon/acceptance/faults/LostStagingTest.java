@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,6 +72,45 @@ class LostStagingTest {
             assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(5);
             assertThat(bills()).containsExactly("3,tuesday-a", "4,tuesday-b", "5,monday-a", "6,monday-b");
         }
+    }
+
+    @Test
+    void runIsMadeAgainFromAPlainCopyAndItsOpenKeyTakesNoOtherInput() throws IOException {
+        String text = "item\n" + "parcel\n".repeat(100_000);
+        String sql = "CREATE TABLE bills AS SELECT next_number('INV', 1) AS no, max(item) FROM read_csv('large.csv');";
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            Path file = write(cluster.input, text);
+            Path corrected =
+                    write(cluster.input.resolve("corrected"), text.substring(0, 70_005) + "z" + text.substring(70_006));
+            cluster.submit("endless", ENDLESS, Map.of());
+            cluster.submit("monday", sql, Map.of());
+            // The very same files attach at once.
+            cluster.submit("monday", sql, Map.of());
+            var other = CompletableFuture.supplyAsync(() -> cluster.client()
+                    .post(
+                            "/v1/runs",
+                            Map.of(
+                                    "key",
+                                    "monday",
+                                    "sql",
+                                    sql,
+                                    "input",
+                                    corrected.getParent().toString())));
+            cluster.submit("tuesday", "INV");
+            Files.createFile(warehouse().resolve("monday"));
+            cluster.client().post("/v1/runs/endless/cancel", Map.of());
+            assertThatThrownBy(other::join).hasMessageContaining("large.csv has changed");
+            cluster.awaitRun("tuesday", "state", "committed");
+
+            Files.writeString(file, text);
+            loseStaging();
+            assertThat(Outpost.firstOf(cluster.awaitEnd("monday"), "INV")).isEqualTo(1);
+        }
+    }
+
+    private static Path write(Path input, String text) throws IOException {
+        Path file = Files.writeString(Files.createDirectories(input).resolve("large.csv"), text);
+        return Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
     }
 
     /** Two nights pass admission while another run has the turn to number. A file then takes the first one's place. */

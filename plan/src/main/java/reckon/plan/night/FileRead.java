@@ -7,4 +7,7 @@ package reckon.plan.night;
  * @param extents how many bytes were left out and how many were read, by turns from the start of the file
  * @param crc of those bytes at their places. If they are the whole file, it is the file's CRC-32C.
  */
-public record FileRead(String path, String stamp, long[] extents, int crc) {}
+public record FileRead(String path, String stamp, long[] extents, int crc) {
+    /** Of a copy that changed in some way while it was read. No copy has this stamp. */
+    public static final String NO_STAMP = "";
+}

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.StoredFormat;
 
@@ -35,6 +37,20 @@ public record InputRecord(String root, List<File> files) {
                                 file.fingerprint(),
                                 reads.getOrDefault(file.path(), List.of())))
                         .toList());
+    }
+
+    /** What this and another execution of one plan have read together. */
+    public InputRecord and(InputRecord other) {
+        Map<String, List<FileRead>> theirs = other.files.stream().collect(Collectors.toMap(File::path, File::reads));
+        return new InputRecord(
+                root,
+                Lists.map(
+                        files,
+                        file -> new File(
+                                file.path(),
+                                file.bytes(),
+                                file.fingerprint(),
+                                Lists.join(file.reads(), theirs.getOrDefault(file.path(), List.of())))));
     }
 
     /** By path. Tables of earlier runs are no part of the input. */

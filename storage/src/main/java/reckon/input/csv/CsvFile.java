@@ -115,6 +115,11 @@ final class CsvFile {
         return new Text(new StoredBytes(file, range, true), charset, fromSpark);
     }
 
+    /** In its own encoding. */
+    Text unpacked(boolean readAhead) {
+        return new Text(new StoredBytes(file, new ByteRange(0, file.size()), readAhead), UTF_8, false);
+    }
+
     private StoredBytes storedFrom(long start) {
         return new StoredBytes(file, new ByteRange(start, file.size()), false);
     }
