@@ -71,6 +71,8 @@ implicit cast of a column, and inside a list or struct, where the engine fails a
 
 ## Numbers behind a formula
 
+The search for digits below has since been [replaced](bug-gap-hidden-by-digits.md).
+
 The gap check took any column computed from a number for that number. A list of allowed functions fails both ways:
 `lpad(n, 6, '0')` is the ordinary form, and cuts the millionth invoice to `100000`. So concatenation, casts and
 constructors are proof, `CASE` and `coalesce` are followed branch by branch, and any other result must contain the number's

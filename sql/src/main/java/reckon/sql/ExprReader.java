@@ -25,9 +25,13 @@ record ExprReader(
         @Nullable BinaryOperator<Expr> numbers,
         int depth) {
     private static final String NUMBER_MARKER = "reckon next_number";
-    /** A macro leaves no trace of its name, so this one expands to a call that nobody would write. */
+    /**
+     * A macro leaves no trace of its name, so this one expands to a call that nobody would write. The last operand fails,
+     * or DuckDB would compute a call on constants as it binds, and its hash would pass for the number.
+     */
     static final String NEXT_NUMBER = "CREATE TEMP MACRO next_number(series, n) AS CAST(hash('" + NUMBER_MARKER
-            + "', CAST(series AS VARCHAR), CAST(n AS BIGINT)) AS BIGINT)";
+            + "', CAST(series AS VARCHAR), CAST(n AS BIGINT),"
+            + " CAST('next_number cannot stand where a constant is needed' AS INTEGER)) AS BIGINT)";
 
     static final Set<String> JSON_READERS =
             Set.of("json_transform", "json_transform_strict", "from_json", "from_json_strict");

@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 /** Reads joins, also those that DuckDB makes of subqueries. */
 record JoinReader(Context context, Correlations correlations) {
     Relation read(JsonNode node, Relation left, Relation right) {
+        refuseNumberingInSubquery(node);
         String type = Nodes.text(node, "join_type");
         List<Expr> terms = terms(node, left, right);
         List<Column> leftSlots = left.select(node.path("left_projection_map")).slots();
@@ -37,6 +38,20 @@ record JoinReader(Context context, Correlations correlations) {
             }
             default -> throw new Untranslatable("a " + type + " join");
         };
+    }
+
+    /**
+     * Outer rows with equal values share one run of a correlated subquery, so a number drawn once would go to them all.
+     * Only a join that DuckDB has made of a subquery has {@code mark_types}.
+     */
+    private static void refuseNumberingInSubquery(JsonNode join) {
+        if (!join.path("mark_types").isEmpty()
+                && Nodes.list(join, "conditions").stream()
+                        .anyMatch(condition -> Nodes.text(condition, "comparison").endsWith("NOT_DISTINCT_FROM"))
+                && Nodes.all(Nodes.child(join, 1)).stream().anyMatch(ExprReader::isNextNumber)) {
+            throw new Refusal("next_number cannot stand inside a subquery that uses columns of the outer query;"
+                    + " look its arguments up with the subquery or a join, and call it outside");
+        }
     }
 
     private List<Expr> terms(JsonNode node, Relation left, Relation right) {

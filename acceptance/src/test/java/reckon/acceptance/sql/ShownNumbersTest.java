@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.planner.InProcess;
 import reckon.planner.PlanOptions;
 
-/** A number counts as published only where its digits are. */
+/** A number counts as published only where it can be followed to. */
 class ShownNumbersTest {
     private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(50);
 
@@ -59,7 +59,41 @@ class ShownNumbersTest {
                 "SELECT i, max(n), count(n) FROM v, range(2) GROUP BY i",
                 "SELECT k, string_agg('INV-' || lpad(n::VARCHAR, 6, '0'), ' ' ORDER BY n) FROM v GROUP BY k",
                 "SELECT k, array_to_string(list_sort(list(n)), ';') FROM v GROUP BY k",
-                "SELECT k, list_transform(list(n ORDER BY n), x -> 'INV-' || x) FROM v GROUP BY k"
+                "SELECT k, list_transform(list(n ORDER BY n), x -> 'INV-' || x) FROM v GROUP BY k",
+                "n::VARCHAR || '/' || k",
+                "concat_ws('-', entity, n)",
+                "('2027' || lpad(n::VARCHAR, 6, '0'))::BIGINT",
+                "printf('%d%d', k, n)",
+                "format('{1}/{0:0>6}', n, k)",
+                "replace('INV-#', '#', n::VARCHAR)",
+                "replace('2027-' || n, '-', '')",
+                "regexp_replace(n::VARCHAR, '(\\d+)', 'INV-\\1')",
+                "(2020 + k) * 1000000 + n",
+                "n * 100 + 98 - (n * 100) % 97",
+                "n::DOUBLE",
+                "n::UBIGINT",
+                "try(n::INTEGER)",
+                "json_object('no', n, 'k', k)",
+                "map(['no'], [n])",
+                "{'a': {'no': n, 'k': k}}.a.no",
+                "(n, k)",
+                "('000000' || n)[-6:]",
+                "max(n) OVER (PARTITION BY i)",
+                "list(n ORDER BY n) OVER (PARTITION BY k)",
+                "SELECT unnest(list(n)) FROM v GROUP BY k",
+                "SELECT unnest(list({n: n, k: k}), recursive := true) FROM v WHERE i >= 0 GROUP BY k",
+                "SELECT x.n FROM (SELECT list({n: n, k: k}) AS l FROM v GROUP BY k), unnest(l) u(x)",
+                "SELECT * FROM (UNPIVOT (SELECT n, i FROM v) ON n, i)",
+                "SELECT k, list_filter(list({no: 'A2-' || n, k: k} ORDER BY n), x -> x.k >= 0) FROM v GROUP BY k",
+                "SELECT k, [x for x in list(n ORDER BY n) if x > 0] FROM v GROUP BY k",
+                "SELECT k, list(n ORDER BY n)[:3], list(n ORDER BY n)[4:] FROM v GROUP BY k",
+                "SELECT k, list({no: n, k: k} ORDER BY n)::STRUCT(no INTEGER, k BIGINT)[] FROM v GROUP BY k",
+                "SELECT k, to_json(list({no: n} ORDER BY n)) FROM v GROUP BY k",
+                "SELECT i, list(n)[1] FROM v GROUP BY i",
+                "SELECT i, any_value({no: n}) FROM v GROUP BY i",
+                "SELECT flatten(list(l ORDER BY k)) FROM (SELECT k, list(n ORDER BY n) AS l FROM v WHERE i >= 0 GROUP BY k)",
+                "SELECT DISTINCT 'A' || n FROM v, range(2)",
+                "SELECT {no: n} FROM v WHERE k = 0 UNION ALL SELECT {no: n::INTEGER} FROM v WHERE k > 0"
             })
     void ordinaryFormsKeepTheNumber(String query) {
         engine.check(pipeline(query), SPREAD);
@@ -91,9 +125,60 @@ class ShownNumbersTest {
                 "SELECT n % 100 AS last_digits, count(*) FROM v GROUP BY i, last_digits",
                 "SELECT k, list(n % 100) FROM v GROUP BY k",
                 "SELECT k, list(n ORDER BY n)[2:] FROM v GROUP BY k",
-                "SELECT k, len(list(n)) FROM v GROUP BY k"
+                "SELECT k, len(list(n)) FROM v GROUP BY k",
+                "n * 10",
+                "n * 10 + 5",
+                "n * 101",
+                "n + n * 1000",
+                "-n",
+                "n || '0'",
+                "rpad(n::VARCHAR, 6, '0')",
+                "lpad(n::VARCHAR, 6, '1')",
+                "printf('%x', n)",
+                "printf('%d', i + 1, n)",
+                "printf('%.2s', n::VARCHAR)",
+                "format('{:0<6}', n)",
+                "greatest(n, 10)",
+                "{'no': n, 'last': i + 1}.last",
+                "split_part((i + 1) || '-' || n, '-', 1)",
+                "left((i + 1) || '-' || n, 6)",
+                "[n, i + 1][2] + 1",
+                "SELECT k, list_filter(list({no: n, other: i + 8}), x -> x.no <> 8) FROM v GROUP BY k",
+                "SELECT k, list_filter(list('A' || (n + 7) || '-' || n), x -> x <> 'A15-8') FROM v GROUP BY k",
+                "SELECT k, list_transform(list({no: n, other: i + 1}), x -> {no: nullif(x.no, 5), other: x.other}) FROM v GROUP BY k",
+                "SELECT k, list_transform(list({no: n, other: i + 1}), x -> x.other) FROM v GROUP BY k",
+                "SELECT k, list_transform(list(n), x -> x * 10) FROM v GROUP BY k",
+                "SELECT x FROM (SELECT unnest(list(n)) AS x FROM v GROUP BY k) WHERE x <> 5",
+                "SELECT x.other FROM (SELECT unnest(list({no: n, other: i + 1})) AS x FROM v GROUP BY k)",
+                "SELECT * FROM (UNPIVOT (SELECT n, i + 1 AS other FROM v) ON n, other) WHERE name = 'other' AND value > 1",
+                "max(n) OVER (PARTITION BY k)",
+                "row_number() OVER (ORDER BY n)",
+                "SELECT n FROM v WHERE n > 1 UNION ALL SELECT count(n) FROM v GROUP BY i",
+                "SELECT n FROM v WHERE n <> 3 UNION ALL SELECT n % 7 FROM v"
             })
     void anotherValueInItsPlaceIsAGap(String query) {
         assertThatThrownBy(() -> engine.run(pipeline(query), SPREAD)).hasMessageContaining("INV would have a gap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT next_number('B', v.k + 1))",
+                "(SELECT next_number(s.entity, v.k + 1) FROM v s WHERE s.i = v.k)",
+                "(SELECT next_number('B', v.k + 1) FROM v s WHERE s.i > v.k LIMIT 1)",
+                "(SELECT max(next_number('B', v.k + s.i)) FROM v s WHERE s.k = v.k)",
+                "SELECT x FROM v, (SELECT next_number('B', v.k + 1) AS x FROM v s WHERE s.i = v.k)",
+                "SELECT x FROM v LEFT JOIN (SELECT next_number('B', v.k + 1) AS x FROM range(2) r(j) WHERE j < v.k) ON true",
+                "SELECT x FROM v, LATERAL (SELECT next_number('B', v.k + 1) AS x FROM v s WHERE s.i < v.k LIMIT 1)"
+            })
+    void outerRowsCannotShareADrawInASubquery(String query) {
+        assertThatThrownBy(() -> engine.plan(pipeline(query), SPREAD)).hasMessageContaining("inside a subquery");
+    }
+
+    /** Each series has an even chance of a hash that fits a BIGINT, which DuckDB would compute as it binds. */
+    @ParameterizedTest
+    @ValueSource(strings = {"A", "B", "C", "D", "INV", "CREDIT"})
+    void aCallOnConstantsIsDrawnToo(String series) {
+        engine.check("CREATE TABLE batch AS SELECT 'no ' || next_number('" + series + "', 1) AS no", SPREAD);
     }
 }

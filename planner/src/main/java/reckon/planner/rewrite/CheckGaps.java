@@ -87,9 +87,12 @@ final class CheckGaps {
                 ? new Rel.Values(List.of(arrived), List.of())
                 : new Rel.Union(arrivals, List.of(arrived));
         Column one = context.columns.copy(arrived);
-        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), arrived.ref(), NumberTrail.BETWEEN_TAGS);
-        Rel each = new Rel.Unnest(shown, List.of(new Assignment(one, parts)));
-        Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), one, false);
+        Column tag = context.columns.copy(arrived);
+        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), arrived.ref(), NumberTags.SEPARATOR);
+        Rel each = new Rel.Project(
+                new Rel.Unnest(shown, List.of(new Assignment(one, parts))),
+                List.of(new Assignment(tag, NumberTags.withoutStamps(one.ref()))));
+        Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), tag, false);
         Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, each, List.of(tags), Expr.Literal.TRUE, null);
         Column count = context.columns.create("lost", Type.BIGINT);
         Expr message = Expr.call(
@@ -101,7 +104,7 @@ final class CheckGaps {
                 count.ref(),
                 text(
                         " of the rows numbered on line " + line
-                                + " reach no output with their number whole. Filter before numbering, publish the number itself, or pass --allow-gaps"));
+                                + " reach no output with their number whole, in a form that can be followed. Filter before numbering, publish the number itself, or pass --allow-gaps"));
         return new Rel.Project(
                 new Rel.Aggregate(lost, List.of(series), List.of(AggregateCall.of(count, "count_star"))),
                 List.of(new Assignment(

@@ -18,17 +18,19 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.WindowCall;
+import reckon.planner.rewrite.ShownNumbers.Place;
 
 /** Follows the numbers of one call of next_number through later operators, and adds a tag that travels with them. */
 final class NumberTrail {
     /**
      * One way by which numbers arrive.
      *
-     * @param tag the numbers that the row shows, each with its series and with {@link #BETWEEN_TAGS} between them, or NULL
-     * @param showing the columns that each show all of those
+     * @param tag the numbers that the row shows, as in {@link NumberTags}
+     * @param showing the places that each show all of those
      * @param complete whether no numbered row can have been lost on the way
      */
-    record Path(Column tag, List<Column> showing, boolean complete) {
+    record Path(Column tag, List<Place> showing, boolean complete) {
         ShownNumbers shown() {
             return new ShownNumbers(tag, showing);
         }
@@ -41,11 +43,9 @@ final class NumberTrail {
     /** An operator with one more column for each path. */
     record Tagged(Rel rel, List<Path> paths) {}
 
-    static final Expr BETWEEN_TAGS = new Expr.Literal(Type.VARCHAR, ",");
     /** Joins can double the ways at each step. To forget one can fail a sound run, but cannot hide a gap. */
     private static final int MOST_PATHS = 32;
-    /** These show every value that they are given. */
-    private static final Set<String> COLLECTING = Set.of("list", "array_agg", "string_agg", "listagg", "group_concat");
+    private static final Set<String> LISTING = Set.of("list", "array_agg");
 
     private final int numberingId;
     private final ColumnFactory columns;
@@ -64,15 +64,11 @@ final class NumberTrail {
     /** @param onNumbering is given the numbered rows, with the tag as the last column, and returns what stands for them */
     Tagged follow(Rel rel, UnaryOperator<Rel> onNumbering) {
         if (rel instanceof Rel.Numbering numbering && numbering.id() == numberingId) {
-            Expr name = Expr.call(
-                    "concat",
-                    Type.VARCHAR,
-                    numbering.result().ref(),
-                    new Expr.Literal(Type.VARCHAR, " "),
-                    Expr.call("hex", Type.VARCHAR, numbering.series().ref()));
             Column tag = columns.create("number_tag", Type.VARCHAR);
-            Rel tagged = onNumbering.apply(Rel.Project.extend(numbering, List.of(new Assignment(tag, name))));
-            return new Tagged(tagged, List.of(new Path(tag, List.of(numbering.result()), true)));
+            Rel tagged = onNumbering.apply(
+                    Rel.Project.extend(numbering, List.of(new Assignment(tag, NumberTags.of(numbering)))));
+            return new Tagged(
+                    tagged, List.of(new Path(tag, List.of(new Place(numbering.result(), Route.WHOLE)), true)));
         }
         if (rel instanceof Rel.Read read) {
             return read(read);
@@ -93,8 +89,10 @@ final class NumberTrail {
                 join(join, inputs.getFirst().paths(), inputs.getLast().paths());
             case Rel.Aggregate aggregate -> aggregate(aggregate, paths);
             case Rel.Union union -> union(union, rel.inputs(), inputs);
-            case Rel.Window _, Rel.Numbering _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
-            case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Unnest _, Rel.Sieve _, Rel.Sample _ ->
+            case Rel.Window window -> window(window, paths);
+            case Rel.Unnest unnest -> unnest(unnest, paths);
+            case Rel.Numbering _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
+            case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ ->
                 new Tagged(rebuilt, lossy(paths));
             case Rel.Opaque _, Rel.SieveBits _, Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ ->
                 untagged(rel, rebuilt);
@@ -125,17 +123,15 @@ final class NumberTrail {
         List<Assignment> tags = new ArrayList<>();
         List<Path> paths = new ArrayList<>();
         for (Path path : fewest(arriving)) {
-            Map<Expr, List<Column>> byTag = new LinkedHashMap<>();
-            project.assignments()
-                    .forEach(assignment -> byTag.computeIfAbsent(
-                                    path.shown().in(assignment.value()), _ -> new ArrayList<>())
-                            .add(assignment.column()));
-            byTag.remove(ShownNumbers.NONE);
-            byTag.forEach((tag, showing) -> {
-                boolean always = tag.equals(path.tag().ref());
-                tags.add(new Assignment(always ? path.tag() : columns.copy(path.tag()), tag));
-                paths.add(new Path(tags.getLast().column(), showing, always && path.complete()));
-            });
+            Map<Shown, List<Place>> byTags = new LinkedHashMap<>();
+            for (Assignment assignment : project.assignments()) {
+                for (Shown shown : path.shown().in(assignment.value())) {
+                    byTags.computeIfAbsent(shown.at(Route.WHOLE), _ -> new ArrayList<>())
+                            .add(new Place(assignment.column(), shown.route()));
+                }
+            }
+            byTags.forEach((shown, showing) ->
+                    paths.add(new Path(assign(tags, shown.tags()), showing, shown.always() && path.complete())));
         }
         return new Tagged(new Rel.Project(project.input(), Lists.join(project.assignments(), tags)), paths);
     }
@@ -165,38 +161,96 @@ final class NumberTrail {
         List<Assignment> after = new ArrayList<>();
         List<Path> paths = new ArrayList<>();
         for (Path path : fewest(arriving)) {
-            List<Column> keys = Lists.filter(aggregate.keys(), path.showing()::contains);
+            List<Place> keys = Lists.filter(path.showing(), place -> aggregate.keys().contains(place.column()));
             if (!keys.isEmpty()) {
                 calls.add(AggregateCall.of(
                         columns.copy(path.tag()), "min", path.tag().ref()));
                 paths.add(new Path(calls.getLast().result(), keys, false));
             }
             for (AggregateCall call : aggregate.calls()) {
-                Expr given = call.arguments().isEmpty()
-                        ? ShownNumbers.NONE
-                        : path.shown().in(call.arguments().getFirst());
-                if (given.equals(ShownNumbers.NONE)) {
-                    continue;
-                }
-                before.add(new Assignment(columns.copy(path.tag()), given));
-                Expr tags = before.getLast().column().ref();
-                Column tag = columns.copy(path.tag());
-                if (COLLECTING.contains(call.function())) {
-                    calls.add(new AggregateCall(
-                            tag, "string_agg", List.of(tags, BETWEEN_TAGS), false, call.filter(), List.of()));
-                    boolean always =
-                            given.equals(path.tag().ref()) && call.filter().equals(Expr.Literal.TRUE);
-                    paths.add(new Path(tag, List.of(call.result()), always && path.complete()));
-                } else {
-                    calls.add(new AggregateCall(tag, "min", List.of(tags), false, call.filter(), List.of()));
-                    after.add(new Assignment(
-                            columns.copy(tag), ShownNumbers.inText(call.result().ref(), tag.ref())));
-                    paths.add(new Path(after.getLast().column(), List.of(call.result()), false));
+                for (Shown given : given(call, path)) {
+                    Expr value = call.arguments().getFirst();
+                    boolean lists = LISTING.contains(call.function());
+                    Column tag = columns.copy(path.tag());
+                    if (lists || ShownNumbers.JOINING.contains(call.function())) {
+                        Shown shown = lists ? given.listed(value) : given.at(Route.WHOLE);
+                        List<Expr> arguments = List.of(assign(before, shown.tags()).ref(), NumberTags.SEPARATOR);
+                        calls.add(new AggregateCall(tag, "string_agg", arguments, false, call.filter(), List.of()));
+                        boolean always = shown.always() && call.filter().equals(Expr.Literal.TRUE);
+                        paths.add(new Path(tag, at(call, shown.route()), always && path.complete()));
+                    } else if (picks(call, given)) {
+                        Column tags = assign(before, NumberTags.stamped(given.tags(), value, given.route()));
+                        calls.add(new AggregateCall(tag, "min", List.of(tags.ref()), false, call.filter(), List.of()));
+                        Expr found = NumberTags.foundIn(call.result().ref(), given.route(), tag.ref());
+                        paths.add(new Path(assign(after, found), at(call, given.route()), false));
+                    }
                 }
             }
         }
         Rel groups = new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls);
         return new Tagged(Rel.Project.extend(groups, after), paths);
+    }
+
+    /** A window's result shows a number in the number's own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
+    private Tagged window(Rel.Window window, List<Path> arriving) {
+        List<Assignment> after = new ArrayList<>();
+        List<Path> paths = new ArrayList<>(arriving);
+        for (Path path : fewest(arriving)) {
+            for (AggregateCall call : Lists.map(window.calls(), WindowCall::call)) {
+                for (Shown given : given(call, path)) {
+                    boolean lists = LISTING.contains(call.function());
+                    if (lists || picks(call, given)) {
+                        Route route = lists ? given.route().under(Route.ELEMENT) : given.route();
+                        Expr tags = given.listed(call.arguments().getFirst()).tags();
+                        Expr found = NumberTags.foundIn(call.result().ref(), route, tags);
+                        paths.add(new Path(assign(after, found), at(call, route), false));
+                    }
+                }
+            }
+        }
+        return new Tagged(Rel.Project.extend(window, after), paths);
+    }
+
+    /** An empty list drops its row, but no element is lost. */
+    private Tagged unnest(Rel.Unnest unnest, List<Path> arriving) {
+        List<Assignment> lists = new ArrayList<>(unnest.lists());
+        List<Path> paths = new ArrayList<>(lossy(arriving));
+        for (Path path : fewest(arriving)) {
+            for (Assignment list : unnest.lists()) {
+                for (Shown shown : path.shown().in(list.value())) {
+                    if (shown.route().startsWith(Route.ELEMENT) && !list.value().makesChoice()) {
+                        Column tag = columns.copy(path.tag());
+                        lists.add(new Assignment(tag, NumberTags.ofElements(list.value(), shown.route(), shown.tags())));
+                        Place element = new Place(list.column(), shown.route().rest());
+                        paths.add(new Path(tag, List.of(element), shown.always() && path.complete()));
+                    }
+                }
+            }
+        }
+        return new Tagged(new Rel.Unnest(unnest.input(), lists), paths);
+    }
+
+    private static List<Shown> given(AggregateCall call, Path path) {
+        return call.arguments().isEmpty()
+                ? List.of()
+                : path.shown().in(call.arguments().getFirst());
+    }
+
+    /** With a count, as in {@code max(n, 3)}, the result is a list instead. */
+    private static boolean picks(AggregateCall call, Shown given) {
+        Type result = call.result().type();
+        return ShownNumbers.PICKING.matcher(call.function()).matches()
+                && (result.equals(call.arguments().getFirst().type())
+                        || (given.route().isWhole() && result.isExact()));
+    }
+
+    private static List<Place> at(AggregateCall call, Route route) {
+        return List.of(new Place(call.result(), route));
+    }
+
+    private Column assign(List<Assignment> assignments, Expr tags) {
+        assignments.add(new Assignment(columns.create("number_tag", Type.VARCHAR), tags));
+        return assignments.getLast().column();
     }
 
     /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
@@ -232,7 +286,7 @@ final class NumberTrail {
                 Column tag = tagsByBranch.get(i).get(place);
                 assignments.add(
                         tag == null
-                                ? new Assignment(columns.copy(paths.get(place).tag()), ShownNumbers.NONE)
+                                ? new Assignment(columns.copy(paths.get(place).tag()), NumberTags.NONE)
                                 : Assignment.keep(tag));
             }
             padded.add(new Rel.Project(branches.get(i).rel(), assignments));
@@ -246,9 +300,8 @@ final class NumberTrail {
                 .map(path -> new Path(
                         path.tag(),
                         assignments.stream()
-                                .filter(assignment ->
-                                        assignment.value().reads().stream().anyMatch(path.showing()::contains))
-                                .map(Assignment::column)
+                                .flatMap(assignment -> path.shown().in(assignment.value()).stream()
+                                        .map(shown -> new Place(assignment.column(), shown.route())))
                                 .toList(),
                         path.complete()))
                 .filter(path -> !path.showing().isEmpty())

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Pipeline;
@@ -44,17 +45,19 @@ public final class NumberedColumns {
             case Rel.Unnest unnest -> follow(unnest.lists());
             case Rel.Union union ->
                 union.branches().forEach(branch -> follow(Assignment.pairs(union.columns(), branch.columns())));
-            case Rel.Aggregate aggregate ->
-                aggregate
-                        .calls()
-                        .forEach(call -> call.arguments().forEach(argument -> follow(argument.reads(), call.result())));
-            case Rel.Scan _, Rel.Values _, Rel.Filter _, Rel.Join _, Rel.Window _, Rel.Dedup _, Rel.Limit _ -> {}
+            case Rel.Aggregate aggregate -> aggregate.calls().forEach(this::follow);
+            case Rel.Window window -> window.calls().forEach(call -> follow(call.call()));
+            case Rel.Scan _, Rel.Values _, Rel.Filter _, Rel.Join _, Rel.Dedup _, Rel.Limit _ -> {}
             case Rel.Opaque _, Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }
 
     private void follow(List<Assignment> assignments) {
         assignments.forEach(assignment -> follow(assignment.value().reads(), assignment.column()));
+    }
+
+    private void follow(AggregateCall call) {
+        call.arguments().forEach(argument -> follow(argument.reads(), call.result()));
     }
 
     private void follow(Collection<Column> reads, Column result) {

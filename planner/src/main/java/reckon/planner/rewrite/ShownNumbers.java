@@ -1,103 +1,215 @@
 package reckon.planner.rewrite;
 
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
 
 /**
- * Which of a row's numbers a formula still shows. {@code 'INV-' || n} always does, and {@code n % 10} or
- * {@code lpad(n, 6, '0')} only while the number's digits stand in its result.
+ * Which of a row's numbers a formula still shows, and where. Only forms that are known to pass a number on are followed:
+ * here those of lists, structs and branches, and in {@link NumberForms} those of texts and sums.
  *
- * @param tag names the numbers that the columns show, as in {@link NumberTrail.Path}
+ * @param tag names the numbers that the places show, as in {@link NumberTrail.Path}
  */
-record ShownNumbers(Column tag, List<Column> showing) {
-    static final Expr NONE = new Expr.Literal(Type.VARCHAR, null);
+record ShownNumbers(Column tag, List<Place> showing) {
+    record Place(Column column, Route route) {}
 
-    /** Each argument stands whole in the result. */
-    private static final Set<String> ASSEMBLING = Set.of("concat", "row", "list_value", "to_json");
+    /** Aggregates and window functions that give one of their values, or do so for a single one. */
+    static final Pattern PICKING = Pattern.compile(
+            "(arg_?)?(min|max)(_by|_null)?|(first|last|any|nth)(_value)?|arbitrary|mode|sum(_no_overflow)?");
 
-    /**
-     * A single number may stand anywhere in the text. Each of several must stand apart from other digits, but for leading
-     * zeros, or 12 would show 1 and 2 as well. The lists of one element keep a text from being computed for each tag.
-     */
-    private static final List<String> TAGS_IN_TEXT = List.of("""
-        nullif(array_to_string(list_transform([{'text': CAST(@ AS VARCHAR), 'tags': string_split(@, ',')}], \
-        lambda shown: CASE WHEN len(shown.tags) = 1 \
-        THEN list_filter(shown.tags, lambda tag: contains(shown.text, split_part(tag, ' ', 1))) \
-        ELSE list_transform([regexp_replace(' ' || shown.text || ' ', '[^0-9]+0*', ' ', 'g')], lambda runs: \
-        list_filter(shown.tags, lambda tag: contains(runs, ' ' || split_part(tag, ' ', 1) || ' ')))[1] \
-        END)[1], ','), '')""".split("@", -1));
+    /** These write all of their values into one text. */
+    static final Set<String> JOINING = Set.of("string_agg", "listagg", "group_concat");
 
-    /** The tag of the numbers in the value: the row's own if it shows them in every row, and {@link #NONE} if in none. */
-    Expr in(Expr value) {
-        if (Collections.disjoint(value.reads(), showing)) {
-            return NONE;
+    private static final Pattern TEMPLATE_CALL = Pattern.compile("^\"(\\w+)\"\\(");
+    private static final Pattern FIELD_NAME = Pattern.compile("\"((?:[^\"]|\"\")*)\" := $");
+
+    /** At most one for each route. */
+    List<Shown> in(Expr value) {
+        if (!isReadBy(value)) {
+            return List.of();
         }
-        return switch (value) {
-            case Expr.Ref _ -> tag.ref();
+        List<Shown> all = switch (value) {
+            case Expr.Ref(Column column) ->
+                showing.stream()
+                        .filter(place -> place.column().equals(column))
+                        .map(place -> new Shown(tag.ref(), place.route(), true))
+                        .toList();
             case Expr.Case choice -> inBranches(choice.conditions(), choice.results(), choice.otherwise());
-            case Expr.Cast cast ->
-                keepsDigits(cast) ? in(cast.input()) : inText(cast, cast.tryCast() ? tag.ref() : in(cast.input()));
-            case Expr.Call call -> inCall(call);
-            case Expr.Template template ->
-                template.parts().getFirst().startsWith("\"struct_pack\"(")
-                        ? inAny(template.arguments())
-                        : inText(template, tag.ref());
-            case Expr.Compare _, Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _, Expr.In _ -> NONE;
-            case Expr.Literal _, Expr.TaskIndex _ -> NONE;
+            case Expr.Cast cast -> each(cast.input(), shown -> inCast(cast, shown));
+            case Expr.Call call -> inCall(call, call.function(), call.arguments());
+            case Expr.Template template -> inCall(template, function(template), template.arguments());
+            case Expr.Compare _, Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _, Expr.In _ -> List.of();
+            case Expr.Literal _, Expr.TaskIndex _ -> List.of();
+        };
+        // A random value cannot be computed a second time.
+        Map<Route, List<Shown>> byRoute = all.stream()
+                .filter(shown -> !shown.tags().makesChoice())
+                .collect(Collectors.groupingBy(Shown::route, LinkedHashMap::new, Collectors.toList()));
+        return byRoute.values().stream().map(Shown::merge).toList();
+    }
+
+    boolean isReadBy(Expr value) {
+        Set<Column> reads = value.reads();
+        return showing.stream().anyMatch(place -> reads.contains(place.column()));
+    }
+
+    private static String function(Expr.Template template) {
+        Matcher call = TEMPLATE_CALL.matcher(template.parts().getFirst());
+        return call.find() ? call.group(1) : template.parts().get(1).startsWith(")[") ? "array_slice" : "";
+    }
+
+    private List<Shown> inCall(Expr call, String function, List<Expr> arguments) {
+        Expr first = arguments.getFirst();
+        return switch (function) {
+            case "coalesce" -> {
+                List<Expr> earlier = arguments.subList(0, arguments.size() - 1);
+                yield inBranches(Lists.map(earlier, NumberForms::isNotNull), earlier, arguments.getLast());
+            }
+            case "try" ->
+                Lists.map(in(first), shown -> shown.narrowed(Expr.call("try", Type.VARCHAR, shown.tags()))
+                        .onlyIf(NumberForms.isNotNull(call)));
+            case "row" ->
+                eachOf(arguments, (i, shown) -> shown.at(shown.route().under(Integer.toString(i + 1))));
+            case "struct_pack", "struct_insert" ->
+                eachOf(arguments, (i, shown) -> fieldName(call, i)
+                        .map(name -> shown.at(shown.route().under(Route.field(name))))
+                        .orElse(shown));
+            case "struct_extract" -> each(first, shown -> inField(arguments.getLast(), shown));
+            case "list_value", "array_value", "unpivot_list" ->
+                eachOf(arguments, (i, shown) -> shown.listed(arguments.get(i)));
+            case "list_concat", "list_cat", "array_concat", "array_cat" -> eachOf(arguments, (_, shown) -> shown);
+            case "flatten" -> each(first, ShownNumbers::inElement);
+            case "list_aggr", "list_aggregate", "array_aggr", "array_aggregate", "aggregate" ->
+                each(first, shown -> inAggregate(call, NumberForms.text(arguments.get(1)).orElse(""), shown));
+            default -> {
+                NumberForms forms = new NumberForms(this, call, function, arguments);
+                List<Shown> all = new ArrayList<>(forms.beforeCheckDigits());
+                // A lambda's other operands are the values that it captures.
+                for (int i = 0; i < (call instanceof Expr.Template ? 1 : arguments.size()); i++) {
+                    int position = i;
+                    all.addAll(each(arguments.get(i), shown -> forms.from(position, shown)
+                            .or(() -> ofList(call, function, arguments.get(position), shown))));
+                }
+                yield all;
+            }
         };
     }
 
-    /** Of the tags, those whose digits stand in the value's text. */
-    static Expr inText(Expr value, Expr tags) {
-        return tags.equals(NONE) ? NONE : new Expr.Template(TAGS_IN_TEXT, List.of(value, tags), Type.VARCHAR);
+    /** Whatever a function does to a list, a number whose leaf is still at its route is shown. */
+    private static Optional<Shown> ofList(Expr call, String function, Expr list, Shown shown) {
+        if (!shown.route().startsWith(Route.ELEMENT)) {
+            return Optional.empty();
+        }
+        if (function.matches("(list|array)_(extract|element)")) {
+            return picked(call, shown);
+        }
+        if (function.matches("(list|array)_(transform|apply)|apply")
+                && shown.route().rest().isWhole()) {
+            return Optional.of(shown.narrowed(NumberTags.transformed(list, call, shown.tags())));
+        }
+        return call.type().equals(list.type()) && !function.endsWith("grade_up")
+                ? Optional.of(shown.narrowed(NumberTags.foundIn(call, shown.route(), shown.tags())))
+                : Optional.empty();
     }
 
-    private Expr inCall(Expr.Call call) {
-        List<Expr> arguments = call.arguments();
-        if (call.function().equals("coalesce")) {
-            List<Expr> earlier = arguments.subList(0, arguments.size() - 1);
-            return inBranches(
-                    Lists.map(earlier, each -> new Expr.Not(new Expr.IsNull(each))), earlier, arguments.getLast());
+    private static Optional<Shown> inAggregate(Expr call, String function, Shown shown) {
+        if (JOINING.contains(function)) {
+            return Optional.of(shown.at(Route.WHOLE).onlyIf(NumberForms.isNotNull(call)));
         }
-        if (call.function().equals("try")) {
-            return inText(call, tag.ref());
-        }
-        Expr tags = inAny(arguments);
-        boolean neverNull = call.function().equals("||")
-                && arguments.stream()
-                        .anyMatch(part -> part instanceof Expr.Literal(Type _, String text) && text != null);
-        return neverNull || ASSEMBLING.contains(call.function()) ? tags : inText(call, tags);
+        return PICKING.matcher(function).matches() ? picked(call, shown) : Optional.empty();
     }
 
-    private Expr inAny(List<Expr> values) {
-        List<Expr> tags = Lists.distinct(Lists.filter(Lists.map(values, this::in), each -> !each.equals(NONE)));
-        if (tags.contains(tag.ref())) {
-            return tag.ref();
-        }
-        return tags.size() < 2
-                ? tags.stream().findFirst().orElse(NONE)
-                : new Expr.Call("coalesce", tags, Type.VARCHAR, false);
+    private static Optional<Shown> picked(Expr element, Shown list) {
+        return inElement(list)
+                .map(shown -> shown.narrowed(NumberTags.foundIn(element, shown.route(), shown.tags())));
     }
 
-    /** A random condition cannot be asked a second time. */
-    private Expr inBranches(List<Expr> conditions, List<Expr> results, Expr otherwise) {
-        List<Expr> tags = Lists.map(results, this::in);
-        Expr last = in(otherwise);
-        if (tags.stream().allMatch(last::equals)) {
-            return last;
-        }
-        return conditions.stream().anyMatch(Expr::makesChoice) ? NONE : new Expr.Case(conditions, tags, last);
+    private static Optional<Shown> inElement(Shown list) {
+        return Optional.of(list)
+                .filter(shown -> shown.route().startsWith(Route.ELEMENT))
+                .map(shown -> shown.at(shown.route().rest()));
     }
 
-    private static boolean keepsDigits(Expr.Cast cast) {
-        return cast.to().equals(Type.VARCHAR)
-                || (!cast.tryCast()
-                        && cast.to().isExact()
-                        && cast.input().type().equals(Type.BIGINT));
+    private static Optional<Shown> inField(Expr key, Shown shown) {
+        return NumberForms.text(key)
+                .map(name -> key.type().equals(Type.VARCHAR) ? Route.field(name) : name)
+                .filter(shown.route()::startsWith)
+                .map(_ -> shown.at(shown.route().rest()));
+    }
+
+    private static Optional<String> fieldName(Expr call, int argument) {
+        return call instanceof Expr.Template template
+                ? FIELD_NAME
+                        .matcher(template.parts().get(argument))
+                        .results()
+                        .map(name -> name.group(1).replace("\"\"", "\""))
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    private static Optional<Shown> inCast(Expr.Cast cast, Shown shown) {
+        Type to = cast.to();
+        if (to.kind() == Type.Kind.VARCHAR && !cast.tryCast()) {
+            return Optional.of(shown.at(Route.WHOLE));
+        }
+        if (shown.route().isWhole()) {
+            boolean isExact = !cast.tryCast() && to.isExact() && cast.input().type().equals(Type.BIGINT);
+            return to.kind() == Type.Kind.BOOLEAN || !to.children().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(isExact ? shown : shown.narrowed(NumberTags.uncut(cast.input(), cast, shown.tags())));
+        }
+        if (to.equals(Type.listOf(Type.VARCHAR)) && shown.route().steps().equals(List.of(Route.ELEMENT))) {
+            return Optional.of(shown);
+        }
+        Expr tags = NumberTags.stamped(shown.tags(), cast.input(), shown.route());
+        return shown.route().leadsInto(to)
+                ? Optional.of(shown.narrowed(NumberTags.foundIn(cast, shown.route(), tags)))
+                : Optional.empty();
+    }
+
+    private List<Shown> inBranches(List<Expr> conditions, List<Expr> results, Expr otherwise) {
+        List<List<Shown>> branches = Lists.map(Lists.join(results, List.of(otherwise)), this::in);
+        return branches.stream()
+                .flatMap(List::stream)
+                .map(Shown::route)
+                .distinct()
+                .map(route -> {
+                    List<Shown> taken = Lists.map(branches, branch -> branch.stream()
+                            .filter(shown -> shown.route().equals(route))
+                            .findFirst()
+                            .orElse(new Shown(NumberTags.NONE, route, false)));
+                    List<Expr> tags = Lists.map(taken, Shown::tags);
+                    return taken.stream().allMatch(taken.getLast()::equals)
+                            ? taken.getLast()
+                            : new Shown(
+                                    new Expr.Case(conditions, tags.subList(0, results.size()), tags.getLast()),
+                                    route,
+                                    taken.stream().allMatch(Shown::always));
+                })
+                .toList();
+    }
+
+    private List<Shown> each(Expr operand, Function<Shown, Optional<Shown>> step) {
+        return in(operand).stream().map(step).flatMap(Optional::stream).toList();
+    }
+
+    private List<Shown> eachOf(List<Expr> operands, BiFunction<Integer, Shown, Shown> step) {
+        return IntStream.range(0, operands.size())
+                .boxed()
+                .flatMap(i -> in(operands.get(i)).stream().map(shown -> step.apply(i, shown)))
+                .toList();
     }
 }

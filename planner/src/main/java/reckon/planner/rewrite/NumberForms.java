@@ -1,0 +1,153 @@
+package reckon.planner.rewrite;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Type;
+
+/**
+ * The functions of texts and numbers that pass a drawn number on. {@code 'INV-' || n} always does, {@code lpad(n, 6, '0')}
+ * and {@code 2027000000 + n} while it fits, and any function that is not named here never.
+ */
+record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> arguments) {
+    private static final Pattern POWER_OF_TEN = Pattern.compile("10+");
+    private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\\\d");
+
+    /** What the result shows of the numbers in one argument. */
+    Optional<Shown> from(int position, Shown shown) {
+        Expr given = arguments.get(position);
+        if (function.matches("to_json|json_(quote|array|object)")) {
+            return Optional.of(shown.at(Route.WHOLE));
+        }
+        if (function.matches("map(_from_entries)?")) {
+            return Optional.of(shown.at(Route.WHOLE).onlyIf(isNotNull(call)));
+        }
+        if (!shown.route().isWhole()) {
+            return Optional.empty();
+        }
+        return switch (function) {
+            case "concat" -> when(!isBeforeZeros(position), shown);
+            case "concat_ws" -> when(position > 0, unlessNull(List.of(arguments.getFirst()), shown));
+            case "||" -> when(!isBeforeZeros(position), unlessNull(others(position), shown));
+            case "printf", "format" ->
+                text(arguments.getFirst())
+                        .filter(format ->
+                                Formats.wholeArguments(function, format).contains(position))
+                        .map(_ -> unlessNull(others(position), shown));
+            case "upper", "ucase", "lower", "lcase", "strip_accents", "nfc_normalize", "json" -> Optional.of(shown);
+            case "lpad", "rpad" ->
+                when(
+                        position == 0 && addsNone(function.equals("lpad") ? "1-9" : "0-9"),
+                        shown.onlyIf(compare(Expr.Comparison.LESS_OR_EQUAL, length(given), length(call))));
+            case "trim", "ltrim", "rtrim", "left", "right", "substr", "substring", "array_slice", "split_part" ->
+                when(position == 0 && given.type().kind() == Type.Kind.VARCHAR, uncut(given, shown));
+            case "replace", "regexp_replace", "translate" ->
+                position == 2 && function.equals("replace")
+                        ? Optional.of(shown.onlyIf(
+                                compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())))
+                        : when(position == 0 && addsNone("0-9"), uncut(given, shown));
+            case "+" ->
+                when(
+                        others(position).stream().noneMatch(numbers::isReadBy),
+                        shown.onlyIf(Expr.call("suffix", Type.BOOLEAN, asText(call), asText(given))));
+            case "%" -> when(position == 0 && isPowerOfTen(arguments.getLast()), unchanged(given, shown));
+            case "abs", "round", "trunc", "floor", "ceil", "greatest", "least" -> Optional.of(unchanged(given, shown));
+            default -> Optional.empty();
+        };
+    }
+
+    /** {@code n * 100 + 98 - n % 97} shows n. Without digits that are made from n, the product would be just another number. */
+    List<Shown> beforeCheckDigits() {
+        Expr term = call;
+        boolean hasCheckDigits = false;
+        while (term instanceof Expr.Call sum
+                && sum.function().matches("[-+]")
+                && sum.arguments().size() == 2) {
+            hasCheckDigits |= numbers.isReadBy(sum.arguments().getLast());
+            term = sum.arguments().getFirst();
+        }
+        if (!hasCheckDigits
+                || !(term instanceof Expr.Call product)
+                || !product.function().equals("*")
+                || !isPowerOfTen(product.arguments().getLast())) {
+            return List.of();
+        }
+        Expr number = product.arguments().getFirst();
+        Expr leading = Expr.call("//", call.type(), call, product.arguments().getLast());
+        return Lists.map(numbers.in(number), shown -> shown.onlyIf(sameText(leading, number)));
+    }
+
+    static Optional<String> text(Expr value) {
+        return value instanceof Expr.Literal literal ? Optional.ofNullable(literal.text()) : Optional.empty();
+    }
+
+    static Expr isNotNull(Expr value) {
+        return new Expr.Not(new Expr.IsNull(value));
+    }
+
+    private List<Expr> others(int position) {
+        return Lists.join(arguments.subList(0, position), arguments.subList(position + 1, arguments.size()));
+    }
+
+    /** That is a product too. */
+    private boolean isBeforeZeros(int position) {
+        return position == arguments.size() - 2
+                && text(arguments.getLast()).filter(text -> text.matches("0+")).isPresent()
+                && arguments.get(position) instanceof Expr.Cast;
+    }
+
+    /** Whether the third argument, which the function puts in, is without these digits. */
+    private boolean addsNone(String digits) {
+        return text(arguments.get(2))
+                .map(added -> BACK_REFERENCE.matcher(added).replaceAll(""))
+                .filter(added -> added.matches("[^" + digits + "]*"))
+                .isPresent();
+    }
+
+    private Shown uncut(Expr given, Shown shown) {
+        return shown.narrowed(NumberTags.uncut(given, call, shown.tags()));
+    }
+
+    private Shown unchanged(Expr given, Shown shown) {
+        return shown.onlyIf(sameText(call, given));
+    }
+
+    private static Shown unlessNull(List<Expr> operands, Shown shown) {
+        List<Expr> doubtful = Lists.filter(operands, operand -> !isNeverNull(operand));
+        return doubtful.isEmpty() ? shown : shown.onlyIf(Expr.and(Lists.map(doubtful, NumberForms::isNotNull)));
+    }
+
+    /** A random value cannot be asked, so a call on one is trusted as far as its other operands are. */
+    private static boolean isNeverNull(Expr value) {
+        return text(value).isPresent()
+                || (value.makesChoice()
+                        && (value instanceof Expr.Call || (value instanceof Expr.Cast cast && !cast.tryCast()))
+                        && value.operands().stream().allMatch(NumberForms::isNeverNull));
+    }
+
+    private static boolean isPowerOfTen(Expr value) {
+        return text(value).filter(POWER_OF_TEN.asMatchPredicate()).isPresent();
+    }
+
+    private static Optional<Shown> when(boolean condition, Shown shown) {
+        return condition ? Optional.of(shown) : Optional.empty();
+    }
+
+    private static Expr sameText(Expr left, Expr right) {
+        return compare(Expr.Comparison.EQUAL, asText(left), asText(right));
+    }
+
+    private static Expr compare(Expr.Comparison comparison, Expr left, Expr right) {
+        return new Expr.Compare(comparison, left, right);
+    }
+
+    private static Expr length(Expr text) {
+        return Expr.call("length", Type.BIGINT, text);
+    }
+
+    private static Expr asText(Expr value) {
+        return new Expr.Cast(value, Type.VARCHAR, false);
+    }
+}
