@@ -1,11 +1,5 @@
 package reckon.sql;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
-
 /** Sees to it that no check passes in silence, on the engine and in the reference run alike. */
 final class Checks {
     /** Every database has this, since DuckDB's own function does nothing when its message is NULL. */
@@ -16,29 +10,8 @@ final class Checks {
 
     private Checks() {}
 
-    /**
-     * A check that calls no {@code error}, itself or through a macro, comes to fail on its rows. A TEMP table that calls
-     * it is followed by a check that reads it, since it would otherwise be computed only as far as others need it.
-     */
-    static List<Definition> enforced(List<Definition> definitions) {
-        Set<String> raising = new HashSet<>(Set.of("error"));
-        List<Definition> enforced = new ArrayList<>();
-        for (Definition definition : definitions) {
-            Fragment body = definition.body();
-            boolean raises =
-                    IntStream.range(0, body.size()).mapToObj(body::callAt).anyMatch(raising::contains);
-            boolean countsRows = !raises && definition.kind() == Definition.Kind.CHECK;
-            enforced.add(countsRows ? failingOnRows(definition) : definition);
-            if (raises && definition.kind() == Definition.Kind.MACRO) {
-                raising.add(definition.key());
-            } else if (raises && definition.kind() == Definition.Kind.TEMP_TABLE) {
-                enforced.add(Definition.check(onLine(definition.line(), "FROM " + Sql.identifier(definition.name()))));
-            }
-        }
-        return enforced;
-    }
-
-    private static Definition failingOnRows(Definition check) {
+    /** For a check whose result needs no call of {@code error}. */
+    static Definition failingOnRows(Definition check) {
         return Definition.check(onLine(check.line(), """
                 SELECT error(concat('The check at line %d found ', count(*), \
                 CASE WHEN count(*) = 1 THEN ' row: ' ELSE ' rows, such as ' END, min("found row"))) \

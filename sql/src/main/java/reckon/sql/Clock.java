@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
@@ -21,6 +22,8 @@ record Clock(Instant admitted) {
             Map.entry("current_timestamp", Kind.TIMESTAMPTZ),
             Map.entry("get_current_timestamp", Kind.TIMESTAMPTZ),
             Map.entry("transaction_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("pg_conf_load_time", Kind.TIMESTAMPTZ),
+            Map.entry("pg_postmaster_start_time", Kind.TIMESTAMPTZ),
             Map.entry("today", Kind.DATE),
             Map.entry("current_date", Kind.DATE),
             Map.entry("localtimestamp", Kind.TIMESTAMP),
@@ -72,6 +75,13 @@ record Clock(Instant admitted) {
         return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);
     }
 
+    /** Whether it has a call that {@link #edits} cannot replace. */
+    static boolean hidesCallIn(Fragment query) {
+        return IntStream.range(0, query.size())
+                .anyMatch(index ->
+                        query.callAt(index).equals("ago") && query.at(index - 1).is("."));
+    }
+
     /** Stops the clock in SQL that runs as text. */
     List<Fragment.Edit> edits(Fragment query) {
         List<Fragment.Edit> edits = new ArrayList<>();
@@ -81,6 +91,11 @@ record Clock(Instant admitted) {
             Optional<Expr> value = value(token.name());
             if (value.isPresent() && (called || (KEYWORDS.contains(token.name()) && token.is(token.name())))) {
                 edits.add(new Fragment.Edit(index, called ? index + 2 : index, SqlWriter.expression(value.get(), 0)));
+            } else if (query.callAt(index).equals("ago") && !query.at(index - 1).is(".")) {
+                int closing = query.closing(index + 1);
+                String now = SqlWriter.expression(as(Kind.TIMESTAMPTZ), 0);
+                edits.add(new Fragment.Edit(index, index + 1, "(" + now + " - CAST("));
+                edits.add(new Fragment.Edit(closing, closing, " AS INTERVAL))"));
             }
         }
         return edits;

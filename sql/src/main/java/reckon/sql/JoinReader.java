@@ -47,7 +47,8 @@ record JoinReader(Context context, Correlations correlations) {
     private static void refuseNumberingInSubquery(JsonNode join) {
         if (!join.path("mark_types").isEmpty()
                 && Nodes.list(join, "conditions").stream()
-                        .anyMatch(condition -> Nodes.text(condition, "comparison").endsWith("NOT_DISTINCT_FROM"))
+                        .anyMatch(
+                                condition -> Nodes.text(condition, "comparison").endsWith("NOT_DISTINCT_FROM"))
                 && Nodes.all(Nodes.child(join, 1)).stream().anyMatch(ExprReader::isNextNumber)) {
             throw new Refusal("next_number cannot stand inside a subquery that uses columns of the outer query;"
                     + " look its arguments up with the subquery or a join, and call it outside");

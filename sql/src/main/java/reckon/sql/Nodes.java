@@ -35,6 +35,23 @@ final class Nodes {
         return node.path(field).valueStream().toList();
     }
 
+    /** Equal for a node of a plan and the node of the syntax tree that it was made from. */
+    static String position(JsonNode node) {
+        return node.path("query_location") + "+"
+                + node.path("query_location_length").asInt(0);
+    }
+
+    /** The SQL at the node's position, or nothing if it has none there. */
+    static String written(JsonNode node, String sql) {
+        JsonNode start = node.path("query_location");
+        if (!start.canConvertToInt()) {
+            return "";
+        }
+        int end = start.asInt() + node.path("query_location_length").asInt(0);
+        return Session.before(sql, end)
+                .substring(Session.before(sql, start.asInt()).length());
+    }
+
     /** Every object in the tree, parents first. */
     static List<JsonNode> all(JsonNode root) {
         List<JsonNode> objects = new ArrayList<>();

@@ -77,6 +77,9 @@ record OpaqueStatement(
                 throw cannotShare(construct, "a macro (" + query.callAt(index) + ")");
             }
         }
+        if (Clock.hidesCallIn(query)) {
+            throw cannotShare(construct, "ago after a dot");
+        }
         Stream<String> columns =
                 inputs.stream().flatMap(input -> input.columns().stream()).map(Column::name);
         Stream<String> quoted = query.tokens().stream()
@@ -129,13 +132,14 @@ record OpaqueStatement(
 
     /** With the variables and the clock as literals. */
     private String selfContained(Fragment query, List<Fragment.Edit> sources) {
+        // A bare string, like the variable, takes the type of what it is compared with.
         List<Fragment.Edit> values = new ArrayList<>(context.clock().edits(query));
         for (int index = 0; index < query.size(); index++) {
             if (query.callAt(index).equals("getvariable")) {
                 String value = Restrictions.variable(
                                 settings.variables(), query.at(index + 2).text())
                         .orElseThrow();
-                values.add(new Fragment.Edit(index, index + 3, ExprWriter.cast(Sql.literal(value), Type.VARCHAR)));
+                values.add(new Fragment.Edit(index, index + 3, "(" + Sql.literal(value) + ")"));
             }
         }
         values.removeIf(value ->

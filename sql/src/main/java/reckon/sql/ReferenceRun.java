@@ -95,7 +95,7 @@ public record ReferenceRun(
             kind = ReckonException.Kind.DATA;
             Set<String> mentioned = Definition.mentionedIn(definitions);
             for (Session each : List.of(session, empty)) {
-                each.setVariables(variables);
+                each.setVariables(Restrictions.asSpelled(variables, definitions));
                 each.execute(nextNumber());
             }
             ReferenceStatements statements = new ReferenceStatements(

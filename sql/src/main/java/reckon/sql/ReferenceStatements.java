@@ -20,10 +20,22 @@ import tools.jackson.databind.JsonNode;
 record ReferenceStatements(Session session, Session empty, HiddenCasts casts, Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
+        boolean countsRows = definition.kind() == Definition.Kind.CHECK
+                && !plan(definition.select(overEmpty(definition)))
+                        .map(plan -> ErrorCalls.anyNeededBy(plan, session))
+                        .orElse(false);
+        executeAsWritten(countsRows ? Checks.failingOnRows(definition) : definition, once);
+    }
+
+    private String overEmpty(Definition definition) {
+        List<FileReads.FileRead> files = new FileReads(session).in(definition);
+        return definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
+    }
+
+    private void executeAsWritten(Definition definition, boolean once) {
         List<FileReads.FileRead> files = new FileReads(session).in(definition);
         String body = definition.body().text(Lists.map(files, file -> file.replaceWith(reads.apply(file.spec()))));
-        String overEmpty =
-                definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
+        String overEmpty = overEmpty(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
             session.execute(definition.createMacro(WrittenCasts.guardedMacro(session, body)));
             casts.createMacro(definition, WrittenCasts.guardedMacro(session, overEmpty));

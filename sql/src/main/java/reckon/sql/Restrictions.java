@@ -1,11 +1,15 @@
 package reckon.sql;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import reckon.plan.Lists;
 import tools.jackson.databind.JsonNode;
 
 /** Keeps a pipeline a function of its input, its variables and its admission. */
@@ -35,10 +39,8 @@ final class Restrictions {
             CutConstants.checkInterval(text, index);
             String function = text.callAt(index);
             int line = text.at(index).line();
-            // "query" is also a likely name for a CTE with a column list.
-            boolean mayBeAlias =
-                    function.equals("query") && !text.at(index + 2).name().isEmpty();
-            if (REFUSED_AS_WRITTEN.matcher(function).matches() && !mayBeAlias) {
+            if (REFUSED_AS_WRITTEN.matcher(function).matches()
+                    && !(function.equals("query") && hasColumnList(text, index))) {
                 throw new Refusal(line, refused(function));
             }
             if (function.equals("getvariable")) {
@@ -52,6 +54,34 @@ final class Restrictions {
                 }
             }
         }
+    }
+
+    /** Whether the name stands where only a CTE's or an alias can. */
+    private static boolean hasColumnList(Fragment text, int name) {
+        int after = text.closing(name + 1) + 1;
+        Token before = text.at(name - 1);
+        Token body = text.at(after + 1);
+        return before.is("as")
+                || before.is(")")
+                || before.kind() == Token.Kind.STRING
+                || before.is("with")
+                || (before.is("recursive") && text.at(name - 2).is("with"))
+                || (text.at(after).is("as") && (body.is("(") || body.is("not")))
+                || (body.is("materialized")
+                        && text.at(after + 2).is("(")
+                        && Stream.of("select", "from", "with").anyMatch(text.at(after + 3)::is));
+    }
+
+    /** The variables under each spelling that the statements use, since DuckDB ignores the case only of ASCII letters. */
+    static Map<String, String> asSpelled(Map<String, String> variables, List<Definition> definitions) {
+        Map<String, String> spelled = new TreeMap<>();
+        for (Fragment text : Lists.map(definitions, Definition::body)) {
+            IntStream.range(0, text.size())
+                    .filter(index -> text.callAt(index).equals("getvariable"))
+                    .mapToObj(index -> text.at(index + 2).text())
+                    .forEach(name -> variable(variables, name).ifPresent(value -> spelled.put(name, value)));
+        }
+        return spelled;
     }
 
     static Optional<String> variable(Map<String, String> variables, String name) {

@@ -44,7 +44,7 @@ final class Script {
             throw new Refusal(
                     "the pipeline has " + definitions.size() + " statements; the limit is " + Limits.STATEMENTS);
         }
-        return Checks.enforced(definitions);
+        return definitions;
     }
 
     private Definition read() {

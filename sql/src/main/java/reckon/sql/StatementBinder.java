@@ -2,8 +2,11 @@ package reckon.sql;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import reckon.plan.Assignment;
@@ -36,6 +39,9 @@ final class StatementBinder {
     private final HiddenCasts casts;
     private final List<String> macros = new ArrayList<>();
 
+    /** The views that call {@code error}, themselves or through another view. */
+    private final Set<String> raisingViews = new HashSet<>();
+
     StatementBinder(
             Session session,
             Session plain,
@@ -51,7 +57,7 @@ final class StatementBinder {
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);
-        session.setVariables(settings.variables());
+        session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
             context.clock().macros().forEach(session::execute);
@@ -79,8 +85,7 @@ final class StatementBinder {
         Fragment body = definition.body();
         Restrictions.checkText(body, settings.variables());
         names.define(definition);
-        List<Fragment.Edit> sources = new FileReads(session)
-                .in(definition).stream().map(this::standIn).toList();
+        List<Fragment.Edit> sources = sources(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
             casts.createMacro(definition, body.text(sources));
             macros.add(definition.createMacro(body.text(sources)));
@@ -88,8 +93,26 @@ final class StatementBinder {
         }
         String query = body.text(sources);
         JsonNode plan = plan(definition, query);
+        if (definition.kind() == Definition.Kind.CHECK && !ErrorCalls.anyNeededBy(plan, plain)) {
+            Definition counting = Checks.failingOnRows(definition);
+            bindQuery(counting, sources(counting));
+        } else {
+            ErrorCalls.refuseDropped(plan, TimeGuards.withWholeUnits(definition.select(query)), plain);
+            bindQuery(definition, sources, plan);
+        }
+    }
+
+    private List<Fragment.Edit> sources(Definition definition) {
+        return new FileReads(session).in(definition).stream().map(this::standIn).toList();
+    }
+
+    private void bindQuery(Definition definition, List<Fragment.Edit> sources) {
+        bindQuery(definition, sources, plan(definition, definition.body().text(sources)));
+    }
+
+    private void bindQuery(Definition definition, List<Fragment.Edit> sources, JsonNode plan) {
         Restrictions.checkPlan(plan);
-        casts.check(definition.select(query));
+        casts.check(definition.select(definition.body().text(sources)));
 
         names.noteReads(definition, plan);
         List<String> columns = Nodes.list(plan, "expressions").stream()
@@ -98,6 +121,26 @@ final class StatementBinder {
         Steps.Shared result = translate(definition, sources, plan);
         if (names.mayBeRead(definition)) {
             tables.define(definition.name(), columns, () -> steps.read(result));
+        }
+        reachErrors(definition, plan, result);
+    }
+
+    /**
+     * DuckDB computes all of a stored table, and we only what others need of one that is not published. So if it can reach
+     * an {@code error}, a check reads all of it.
+     */
+    private void reachErrors(Definition definition, JsonNode plan, Steps.Shared result) {
+        boolean raises = ErrorCalls.anyIn(plan)
+                || Nodes.all(plan).stream()
+                        .anyMatch(node ->
+                                raisingViews.contains(PlanReader.table(node).toLowerCase(Locale.ROOT)));
+        if (raises && definition.kind() == Definition.Kind.VIEW) {
+            raisingViews.add(definition.key());
+        } else if (raises && names.role(definition) == Role.VIEW) {
+            Relation all = steps.read(result);
+            Rel columns = Rel.Project.keep(all.rel(), all.slots());
+            String name = steps.claim("check at line " + definition.line());
+            steps.add(List.of(new Step(name, Role.CHECK, columns, definition.line())));
         }
     }
 

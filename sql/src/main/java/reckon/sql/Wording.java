@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What the text of a pipeline that binds says, apart from its layout. */
 public final class Wording {
@@ -27,8 +28,12 @@ public final class Wording {
     public static SortedMap<String, String> variablesRead(String sql, Map<String, String> variables) {
         SortedMap<String, String> read = new TreeMap<>();
         Set<String> mentioned = new HashSet<>();
-        for (Definition definition : Script.parse(sql).reversed()) {
-            boolean runs = definition.kind() == Definition.Kind.TABLE || definition.kind() == Definition.Kind.CHECK;
+        List<Definition> definitions = Script.parse(sql);
+        Set<Definition> raising = callingError(definitions);
+        for (Definition definition : definitions.reversed()) {
+            boolean runs = definition.kind() == Definition.Kind.TABLE
+                    || definition.kind() == Definition.Kind.CHECK
+                    || (definition.kind() == Definition.Kind.TEMP_TABLE && raising.contains(definition));
             if (!runs && !mentioned.contains(definition.key())) {
                 continue;
             }
@@ -42,5 +47,21 @@ public final class Wording {
             }
         }
         return read;
+    }
+
+    /** Themselves, or through a macro. */
+    private static Set<Definition> callingError(List<Definition> definitions) {
+        Set<String> functions = new HashSet<>(Set.of("error"));
+        Set<Definition> calling = new HashSet<>();
+        for (Definition definition : definitions) {
+            Fragment body = definition.body();
+            if (IntStream.range(0, body.size()).mapToObj(body::callAt).anyMatch(functions::contains)) {
+                calling.add(definition);
+                if (definition.kind() == Definition.Kind.MACRO) {
+                    functions.add(definition.key());
+                }
+            }
+        }
+        return calling;
     }
 }

@@ -34,6 +34,9 @@ class RefusalTest {
             CREATE VIEW w AS FROM v                                           | 1 | no output
             SELECT~getvariable('night')                                       | 3 | night is not set
             SELECT getvariable('d' + 'ay')                                    | 2 | plain name
+            FROM query(getvariable('odd'))                                    | 2 | query is not supported
+            CREATE MACRO m(q) AS TABLE FROM v, query(q) AS materialized(a)    | 2 | query is not supported
+            SELECT (INTERVAL 1 DAY).ago() FROM v LIMIT 5%                     | 2 | cannot also use ago
             SELECT $day                                                       | 2 | no $ or ? parameters
             FROM (SELECT MAP {1: INTERVAL 1 DAY} AS m) ORDER BY m             | 2 | intervals in a MAP
             SELECT min(MAP {1: INTERVAL 1 DAY}) FROM v                        | 2 | intervals in a MAP

@@ -43,6 +43,18 @@ class ChecksTest {
             SELECT error(error) FROM t LIMIT 50 PERCENT => message that is NULL
             CREATE TABLE u AS SELECT if(i = 3, error(error), i) FROM t => message that is NULL
             CREATE TEMP TABLE unread AS SELECT error('row ' || i) FROM t WHERE i = 3 => row 3
+            WITH error(i) AS (SELECT i FROM t WHERE i = 3) FROM error => found 1 row
+            FROM (SELECT i FROM t WHERE i = 3) AS error(invoice) => found 1 row
+            SELECT error('row ') || i FROM t WHERE i = 3 => found 1 row
+            CREATE MACRO fail(x) AS upper(error(x)); SELECT fail(i) FROM t WHERE i = 3 => found 1 row
+            SELECT i FROM t WHERE i = 3 ORDER BY error('row 3') => row
+            SELECT i FROM (SELECT i, error('x') FROM t) JOIN t USING (i) WHERE i = 3 => found 1 row
+            WITH unread AS (SELECT error('x')) FROM t WHERE i = 3 => found 1 row
+            FROM t WHERE i = 3 AND EXISTS (SELECT error('x') FROM t) => found 1 row
+            SELECT json_group_object(i, i) FROM t => found 1 row
+            SELECT list_transform([i], x -> if(x = 3, error('row ' || x), x)) FROM t => row 3
+            CREATE TABLE u AS SELECT i, if(i = 3, error('row 3'), i) FROM t; CREATE OR REPLACE TABLE u AS SELECT i FROM u => row 3
+            CREATE VIEW v AS SELECT i, if(i = 3, error('row 3'), i) FROM t; CREATE VIEW w AS FROM v; CREATE TEMP TABLE u AS FROM w => row 3
             """)
     void fails(String check, String message, @TempDir Path out) {
         assertThatThrownBy(() -> engine.run(START + check, InProcess.OPTIONS.withRowsPerTask(5)))
@@ -56,11 +68,28 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "SELECT error('negative ') || i FROM t WHERE i < 0",
+                "FROM t WHERE CASE WHEN i < 0 THEN error('negative') ELSE true END",
+                "SELECT max(x) FROM (SELECT if(i < 0, error('negative'), i) AS x FROM t UNION ALL SELECT 1)",
+                "WITH c AS (SELECT i, if(i < 0, error('negative'), i) AS x FROM t) SELECT a.x FROM c a JOIN c USING (i)",
+                "SELECT list_transform([i], x -> if(x < 0, error('negative'), x)) FROM t",
+                "SELECT if(i < 0, error('negative'), i) FROM t LIMIT 50 PERCENT",
                 "SELECT CASE WHEN i < 0 THEN error('negative') END FROM t",
                 "CREATE MACRO fail() AS error('no'); CREATE MACRO expect(x) AS if(x, 1, fail()); SELECT expect(i >= 0) FROM t",
                 "CREATE TEMP TABLE u AS SELECT if(i < 0, error('no'), i) FROM t"
             })
     void passes(String check) {
         engine.check(START + check, InProcess.OPTIONS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE u AS SELECT coalesce(error, error('none for ') || i) FROM t",
+                "SELECT if(i < 0, error('negative'), i), if(i = 3, 1 + error('three'), i) FROM t"
+            })
+    void anErrorThatDuckDbDropsIsRefused(String statement) {
+        assertThatThrownBy(() -> engine.plan(START + statement, InProcess.OPTIONS))
+                .hasMessageContaining("would be NULL and raise nothing");
     }
 }

@@ -45,8 +45,7 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
                 when(position == 0 && given.type().kind() == Type.Kind.VARCHAR, uncut(given, shown));
             case "replace", "regexp_replace", "translate" ->
                 position == 2 && function.equals("replace")
-                        ? Optional.of(shown.onlyIf(
-                                compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())))
+                        ? Optional.of(shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())))
                         : when(position == 0 && addsNone("0-9"), uncut(given, shown));
             case "+" ->
                 when(

@@ -35,8 +35,9 @@ final class NumberTags {
     }
 
     static Expr all(List<Expr> tags) {
-        return tags.size() == 1 ? tags.getFirst() : new Expr.Call(
-                "concat_ws", Lists.join(List.of(SEPARATOR), tags), Type.VARCHAR, false);
+        return tags.size() == 1
+                ? tags.getFirst()
+                : new Expr.Call("concat_ws", Lists.join(List.of(SEPARATOR), tags), Type.VARCHAR, false);
     }
 
     static Expr stamped(Expr tags, Expr value, Route route) {
@@ -60,7 +61,8 @@ final class NumberTags {
 
     /** For each element of a list, the stamped tags whose leaf it has. */
     static Expr ofElements(Expr list, Route route, Expr tags) {
-        String leaves = "list_transform(" + HOLE + ", lambda element: " + route.rest().hashes("element") + ")";
+        String leaves =
+                "list_transform(" + HOLE + ", lambda element: " + route.rest().hashes("element") + ")";
         return sql(
                 let(
                         "'leaves': " + leaves,

@@ -45,6 +45,7 @@ final class NumberTrail {
 
     /** Joins can double the ways at each step. To forget one can fail a sound run, but cannot hide a gap. */
     private static final int MOST_PATHS = 32;
+
     private static final Set<String> LISTING = Set.of("list", "array_agg");
 
     private final int numberingId;
@@ -92,8 +93,7 @@ final class NumberTrail {
             case Rel.Window window -> window(window, paths);
             case Rel.Unnest unnest -> unnest(unnest, paths);
             case Rel.Numbering _, Rel.AssignRange _ -> new Tagged(rebuilt, paths);
-            case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ ->
-                new Tagged(rebuilt, lossy(paths));
+            case Rel.Filter _, Rel.Dedup _, Rel.Limit _, Rel.Sieve _, Rel.Sample _ -> new Tagged(rebuilt, lossy(paths));
             case Rel.Opaque _, Rel.SieveBits _, Rel.Scan _, Rel.Values _, Rel.Read _, Rel.Receive _ ->
                 untagged(rel, rebuilt);
         };
@@ -161,7 +161,8 @@ final class NumberTrail {
         List<Assignment> after = new ArrayList<>();
         List<Path> paths = new ArrayList<>();
         for (Path path : fewest(arriving)) {
-            List<Place> keys = Lists.filter(path.showing(), place -> aggregate.keys().contains(place.column()));
+            List<Place> keys =
+                    Lists.filter(path.showing(), place -> aggregate.keys().contains(place.column()));
             if (!keys.isEmpty()) {
                 calls.add(AggregateCall.of(
                         columns.copy(path.tag()), "min", path.tag().ref()));
@@ -174,7 +175,8 @@ final class NumberTrail {
                     Column tag = columns.copy(path.tag());
                     if (lists || ShownNumbers.JOINING.contains(call.function())) {
                         Shown shown = lists ? given.listed(value) : given.at(Route.WHOLE);
-                        List<Expr> arguments = List.of(assign(before, shown.tags()).ref(), NumberTags.SEPARATOR);
+                        List<Expr> arguments =
+                                List.of(assign(before, shown.tags()).ref(), NumberTags.SEPARATOR);
                         calls.add(new AggregateCall(tag, "string_agg", arguments, false, call.filter(), List.of()));
                         boolean always = shown.always() && call.filter().equals(Expr.Literal.TRUE);
                         paths.add(new Path(tag, at(call, shown.route()), always && path.complete()));
@@ -220,7 +222,8 @@ final class NumberTrail {
                 for (Shown shown : path.shown().in(list.value())) {
                     if (shown.route().startsWith(Route.ELEMENT) && !list.value().makesChoice()) {
                         Column tag = columns.copy(path.tag());
-                        lists.add(new Assignment(tag, NumberTags.ofElements(list.value(), shown.route(), shown.tags())));
+                        lists.add(
+                                new Assignment(tag, NumberTags.ofElements(list.value(), shown.route(), shown.tags())));
                         Place element = new Place(list.column(), shown.route().rest());
                         paths.add(new Path(tag, List.of(element), shown.always() && path.complete()));
                     }

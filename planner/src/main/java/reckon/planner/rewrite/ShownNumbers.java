@@ -79,29 +79,37 @@ record ShownNumbers(Column tag, List<Place> showing) {
                 yield inBranches(Lists.map(earlier, NumberForms::isNotNull), earlier, arguments.getLast());
             }
             case "try" ->
-                Lists.map(in(first), shown -> shown.narrowed(Expr.call("try", Type.VARCHAR, shown.tags()))
-                        .onlyIf(NumberForms.isNotNull(call)));
-            case "row" ->
-                eachOf(arguments, (i, shown) -> shown.at(shown.route().under(Integer.toString(i + 1))));
+                Lists.map(
+                        in(first),
+                        shown -> shown.narrowed(Expr.call("try", Type.VARCHAR, shown.tags()))
+                                .onlyIf(NumberForms.isNotNull(call)));
+            case "row" -> eachOf(arguments, (i, shown) -> shown.at(shown.route().under(Integer.toString(i + 1))));
             case "struct_pack", "struct_insert" ->
-                eachOf(arguments, (i, shown) -> fieldName(call, i)
-                        .map(name -> shown.at(shown.route().under(Route.field(name))))
-                        .orElse(shown));
+                eachOf(
+                        arguments,
+                        (i, shown) -> fieldName(call, i)
+                                .map(name -> shown.at(shown.route().under(Route.field(name))))
+                                .orElse(shown));
             case "struct_extract" -> each(first, shown -> inField(arguments.getLast(), shown));
             case "list_value", "array_value", "unpivot_list" ->
                 eachOf(arguments, (i, shown) -> shown.listed(arguments.get(i)));
             case "list_concat", "list_cat", "array_concat", "array_cat" -> eachOf(arguments, (_, shown) -> shown);
             case "flatten" -> each(first, ShownNumbers::inElement);
             case "list_aggr", "list_aggregate", "array_aggr", "array_aggregate", "aggregate" ->
-                each(first, shown -> inAggregate(call, NumberForms.text(arguments.get(1)).orElse(""), shown));
+                each(
+                        first,
+                        shown -> inAggregate(
+                                call, NumberForms.text(arguments.get(1)).orElse(""), shown));
             default -> {
                 NumberForms forms = new NumberForms(this, call, function, arguments);
                 List<Shown> all = new ArrayList<>(forms.beforeCheckDigits());
                 // A lambda's other operands are the values that it captures.
                 for (int i = 0; i < (call instanceof Expr.Template ? 1 : arguments.size()); i++) {
                     int position = i;
-                    all.addAll(each(arguments.get(i), shown -> forms.from(position, shown)
-                            .or(() -> ofList(call, function, arguments.get(position), shown))));
+                    all.addAll(each(
+                            arguments.get(i),
+                            shown -> forms.from(position, shown)
+                                    .or(() -> ofList(call, function, arguments.get(position), shown))));
                 }
                 yield all;
             }
@@ -133,8 +141,7 @@ record ShownNumbers(Column tag, List<Place> showing) {
     }
 
     private static Optional<Shown> picked(Expr element, Shown list) {
-        return inElement(list)
-                .map(shown -> shown.narrowed(NumberTags.foundIn(element, shown.route(), shown.tags())));
+        return inElement(list).map(shown -> shown.narrowed(NumberTags.foundIn(element, shown.route(), shown.tags())));
     }
 
     private static Optional<Shown> inElement(Shown list) {
@@ -166,7 +173,8 @@ record ShownNumbers(Column tag, List<Place> showing) {
             return Optional.of(shown.at(Route.WHOLE));
         }
         if (shown.route().isWhole()) {
-            boolean isExact = !cast.tryCast() && to.isExact() && cast.input().type().equals(Type.BIGINT);
+            boolean isExact =
+                    !cast.tryCast() && to.isExact() && cast.input().type().equals(Type.BIGINT);
             return to.kind() == Type.Kind.BOOLEAN || !to.children().isEmpty()
                     ? Optional.empty()
                     : Optional.of(isExact ? shown : shown.narrowed(NumberTags.uncut(cast.input(), cast, shown.tags())));
@@ -187,10 +195,12 @@ record ShownNumbers(Column tag, List<Place> showing) {
                 .map(Shown::route)
                 .distinct()
                 .map(route -> {
-                    List<Shown> taken = Lists.map(branches, branch -> branch.stream()
-                            .filter(shown -> shown.route().equals(route))
-                            .findFirst()
-                            .orElse(new Shown(NumberTags.NONE, route, false)));
+                    List<Shown> taken = Lists.map(
+                            branches,
+                            branch -> branch.stream()
+                                    .filter(shown -> shown.route().equals(route))
+                                    .findFirst()
+                                    .orElse(new Shown(NumberTags.NONE, route, false)));
                     List<Expr> tags = Lists.map(taken, Shown::tags);
                     return taken.stream().allMatch(taken.getLast()::equals)
                             ? taken.getLast()

@@ -1,0 +1,174 @@
+package reckon.sql;
+
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import reckon.plan.AggregateCall;
+import reckon.plan.Assignment;
+import reckon.plan.Column;
+import reckon.plan.ColumnFactory;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline.Role;
+import reckon.plan.Pipeline.Step;
+import reckon.plan.Rel;
+import reckon.plan.SortKey;
+import tools.jackson.databind.JsonNode;
+
+/** Finds the calls of {@code error} in a bound plan. */
+final class ErrorCalls {
+    /** DuckDB raises these of its own accord. */
+    private static final Pattern BUILT_IN =
+            Pattern.compile("More than one row returned by a subquery|json_group_object key cannot be NULL");
+
+    private final Map<Column, List<Expr>> sources = new HashMap<>();
+    private final Deque<Expr> needed = new ArrayDeque<>();
+
+    private ErrorCalls() {}
+
+    static boolean anyIn(JsonNode plan) {
+        return Nodes.all(plan).stream()
+                .anyMatch(node -> Nodes.function(node).equals("error")
+                        && !isBuiltIn(Nodes.text(Nodes.child(node, 0).path("value"), "value")));
+    }
+
+    /**
+     * Whether the result needs one. A call in an unread column, or in an order that nothing follows, is never computed.
+     *
+     * @param session computes constants
+     */
+    static boolean anyNeededBy(JsonNode plan, Session session) {
+        if (!anyIn(plan)) {
+            return false;
+        }
+        ColumnFactory columns = new ColumnFactory(0);
+        Context context = new Context(columns, new Constants(session), new Clock(Instant.EPOCH), new Steps(columns));
+        try {
+            Relation rows = new PlanReader(context, "check", name -> table(plan, name, columns)).read(plan);
+            ErrorCalls calls = new ErrorCalls();
+            context.steps().assemble(new Step("check", Role.CHECK, rows.rel(), 0)).stream()
+                    .flatMap(step -> step.body().operators())
+                    .forEach(calls::note);
+            calls.need(rows.slots());
+            return calls.reachesError();
+        } catch (Untranslatable _) {
+            return Nodes.all(plan).stream()
+                    .noneMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY") && anyIn(node));
+        }
+    }
+
+    /** DuckDB gives {@code error} the type NULL, and so binds most calls on it to NULL. */
+    static void refuseDropped(JsonNode plan, String query, Session session) {
+        if (!query.toLowerCase(Locale.ROOT).contains("error")) {
+            return;
+        }
+        Set<String> nulls = Nodes.all(plan).stream()
+                .filter(node -> Nodes.flag(node.path("value"), "is_null"))
+                .map(Nodes::position)
+                .collect(Collectors.toSet());
+        for (JsonNode call : Nodes.all(session.syntaxTree(query, 0))) {
+            if (call.has("function_name")
+                    && call.path("query_location").canConvertToInt()
+                    && nulls.contains(Nodes.position(call))
+                    && Nodes.all(call).stream()
+                            .anyMatch(part -> Nodes.text(part, "function_name").equalsIgnoreCase("error"))) {
+                throw new Refusal("error(...) is an operand of " + Nodes.text(call, "function_name")
+                        + ", which would be NULL and raise nothing; put the whole message inside its brackets");
+            }
+        }
+    }
+
+    private static Relation table(JsonNode plan, String name, ColumnFactory columns) {
+        JsonNode scan = Nodes.all(plan).stream()
+                .filter(node -> PlanReader.table(node).equals(name))
+                .findFirst()
+                .orElseThrow();
+        List<Column> slots =
+                Lists.map(Nodes.list(scan, "returned_types"), type -> columns.create(name, Types.read(type)));
+        return Relation.of(new Rel.Values(slots, List.of()));
+    }
+
+    private void note(Rel rel) {
+        switch (rel) {
+            case Rel.Project project -> define(project.assignments());
+            case Rel.Read read -> define(read.assignments());
+            case Rel.Union union ->
+                union.branches().forEach(branch -> define(Assignment.pairs(union.columns(), branch.columns())));
+            case Rel.Values values -> values.rows().forEach(needed::addAll);
+            case Rel.Filter filter -> needed.add(filter.predicate());
+            case Rel.Unnest unnest -> unnest.lists().forEach(list -> needed.add(list.value()));
+            case Rel.Join join -> {
+                needed.add(join.condition());
+                need(Lists.join(join.leftKeys(), join.rightKeys()));
+            }
+            case Rel.Aggregate aggregate -> {
+                need(aggregate.keys());
+                aggregate.calls().forEach(call -> define(call, List.of()));
+            }
+            case Rel.Window window ->
+                window.calls()
+                        .forEach(call ->
+                                define(call.call(), Lists.join(window.keys(), SortKey.columnsOf(window.orderBy()))));
+            case Rel.Dedup dedup -> need(Lists.join(dedup.keys(), SortKey.columnsOf(dedup.orderBy())));
+            case Rel.Limit limit -> need(SortKey.columnsOf(limit.orderBy()));
+            case Rel.Numbering numbering -> need(List.of(numbering.series(), numbering.ordinal()));
+            case Rel.Scan _, Rel.Opaque _, Rel.SieveBits _, Rel.Sieve _ -> {}
+            case Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
+        }
+    }
+
+    private void define(List<Assignment> assignments) {
+        assignments.forEach(assignment -> sourcesOf(assignment.column()).add(assignment.value()));
+    }
+
+    private void define(AggregateCall call, List<Column> more) {
+        sourcesOf(call.result()).addAll(Lists.join(call.arguments(), Lists.map(more, Column::ref)));
+        sourcesOf(call.result()).add(call.filter());
+    }
+
+    private List<Expr> sourcesOf(Column column) {
+        return sources.computeIfAbsent(column, _ -> new ArrayList<>());
+    }
+
+    private void need(List<Column> columns) {
+        columns.forEach(column -> needed.add(column.ref()));
+    }
+
+    private boolean reachesError() {
+        for (Expr value = needed.poll(); value != null; value = needed.poll()) {
+            if (isError(value)) {
+                return true;
+            }
+            needed.addAll(
+                    value instanceof Expr.Ref(Column column)
+                            ? Objects.requireNonNullElse(sources.remove(column), List.of())
+                            : value.operands());
+        }
+        return false;
+    }
+
+    /** The body of a lambda is text. */
+    private static boolean isError(Expr value) {
+        return switch (value) {
+            case Expr.Call call
+            when call.function().equals("error") ->
+                !(call.arguments().getFirst() instanceof Expr.Literal message
+                        && isBuiltIn(String.valueOf(message.text())));
+            case Expr.Template template -> template.parts().stream().anyMatch(part -> part.contains("\"error\"("));
+            default -> false;
+        };
+    }
+
+    private static boolean isBuiltIn(String message) {
+        return BUILT_IN.matcher(message).lookingAt();
+    }
+}
