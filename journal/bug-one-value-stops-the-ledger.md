@@ -9,6 +9,8 @@ name of over 50,000 bytes that two stray quotes had made in a CSV file, and a Pa
 taken. The two long texts were names in a map: Jackson writes those at any length, and reads only 50,000 characters.
 
 **Fix.** An error is made well-formed after the cut, and `Json` reads names and texts of any length. The logs of ledgers
-that have stopped are intact, so they open again.
+that have stopped are intact, so they open again. The leader also reads each entry back before it proposes it, so whatever
+else cannot be stored fails alone, and a snapshot that fails keeps the log.
 
-**Test.** `ReplicaTest.errorThatIsCutInsideACharacterAndAVeryLongNameAreStored`.
+**Test.** `ReplicaTest.errorThatIsCutInsideACharacterAndAVeryLongNameAreStored`,
+`ReplicatedLedgerTest.aCommandThatCannotBeStoredFailsAlone`.

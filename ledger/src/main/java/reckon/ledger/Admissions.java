@@ -73,7 +73,7 @@ final class Admissions {
 
     private void queue(Run run, Command.Admit admit) {
         book.put(run);
-        book.put(run.id(), Execution.fresh(admit.plan(), admit.seen(), 0, Collections.emptySortedMap()));
+        book.plan(run.id(), admit.plan(), admit.seen());
         turns.startWhatMayRun();
     }
 

@@ -19,7 +19,10 @@ import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
 import reckon.plan.night.Night;
 
-/** The ledger's contents. {@link LedgerState} holds the rules by which they change. */
+/**
+ * The ledger's contents. {@link LedgerState} holds the rules by which they change. The rules call the mutators on the
+ * leader's copy, and every member then stores the {@link Change}s that these have noted.
+ */
 final class Book implements LedgerView {
     /** The contents as a stored format. Lists keep the orders that decisions depend on. */
     record Stored(
@@ -50,6 +53,7 @@ final class Book implements LedgerView {
     private final SortedMap<String, Remake> remakes = new TreeMap<>();
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
+    private final List<Change> changes = new ArrayList<>();
 
     /** Made from the runs when it is next needed. */
     private @Nullable PublishedRuns published;
@@ -57,17 +61,29 @@ final class Book implements LedgerView {
     Book() {}
 
     Book(Stored stored) {
+        load(stored);
+    }
+
+    Book copy() {
+        Book copy = new Book(stored());
+        copy.published = published;
+        return copy;
+    }
+
+    private void load(Stored stored) {
+        ledgerIds.clear();
+        published = null;
         ledgerIds.addAll(stored.ledgerIds());
         appliedIndex = stored.appliedIndex();
         series.putAll(stored.series());
         for (Run run : stored.runs()) {
-            put(run);
+            store(run);
             Execution execution = stored.executions().get(run.id());
             if (execution != null) {
                 executions.put(run.id(), execution);
             }
         }
-        stored.unpublished().forEach(this::awaitPublication);
+        stored.unpublished().forEach(publication -> store(new Change.Awaited(publication)));
         refusals.addAll(stored.refusals());
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
@@ -86,21 +102,98 @@ final class Book implements LedgerView {
                 warehouse);
     }
 
-    void advanceTo(long index) {
-        appliedIndex = index;
+    /** Begins a decision. */
+    void advanceTo(long number) {
+        appliedIndex = number;
+        changes.clear();
+    }
+
+    /** Those of the current decision. */
+    List<Change> changes() {
+        return List.copyOf(changes);
     }
 
     void identify(String ledgerId) {
-        ledgerIds.add(ledgerId);
+        make(new Change.Identified(ledgerId));
     }
 
-    /** Ids tell the ledger and the entry. The time keeps them new even if every disk is rolled back. */
+    /** Ids tell the ledger and the decision. The time keeps them new even if every disk is rolled back. */
     String newRunId(long admittedAtMillis) {
         return ledgerId() + "-" + appliedIndex + "-" + Long.toUnsignedString(admittedAtMillis, Character.MAX_RADIX);
     }
 
     /** Records a run in place of its key's earlier one, and drops what its state no longer needs. */
     Run put(Run run) {
+        make(new Change.Recorded(run));
+        return run;
+    }
+
+    /** Gives a queued run its plan. */
+    void plan(String runId, byte[] plan, List<String> seen) {
+        make(new Change.Planned(runId, plan, seen));
+    }
+
+    void begin(String runId, int execution, SortedMap<String, Long> seriesSeen) {
+        make(new Change.Begun(runId, execution, seriesSeen));
+    }
+
+    void agree(String runId, List<Item> accepted, List<String> lost) {
+        make(new Change.Agreed(runId, accepted, lost));
+    }
+
+    void awaitPublication(Publication publication) {
+        make(new Change.Awaited(publication));
+    }
+
+    void noteRemake(String runId, @Nullable Remake remake) {
+        make(new Change.Remaking(runId, remake));
+    }
+
+    void bind(WarehouseMark mark) {
+        make(new Change.Bound(mark));
+    }
+
+    void note(Refusal refusal) {
+        make(new Change.TurnedAway(refusal));
+    }
+
+    /** A series never moves back. */
+    void advanceSeries(String name, long last) {
+        make(new Change.Advanced(name, last));
+    }
+
+    private void make(Change change) {
+        store(change);
+        changes.add(change);
+    }
+
+    /** Logs are replayed by this, so what it does with a change must stay as it is. */
+    void store(Change change) {
+        switch (change) {
+            case Change.Baseline baseline -> load(baseline.book());
+            case Change.Identified identified -> ledgerIds.add(identified.ledgerId());
+            case Change.Recorded recorded -> store(recorded.run());
+            case Change.Planned planned ->
+                executions.put(planned.runId(), Execution.queued(planned.plan(), planned.seen()));
+            case Change.Begun begun ->
+                executions.computeIfPresent(begun.runId(), (_, last) -> last.begun(begun.execution(), begun.series()));
+            case Change.Agreed agreed ->
+                executions.computeIfPresent(agreed.runId(), (_, last) -> last.with(agreed.accepted(), agreed.lost()));
+            case Change.Awaited(Publication publication) ->
+                unpublished.put(publication.receipt().runId(), publication);
+            case Change.Remaking remaking -> remakes.compute(remaking.runId(), (_, _) -> remaking.remake());
+            case Change.Bound bound -> warehouse = bound.mark();
+            case Change.TurnedAway(Refusal refusal) -> {
+                refusals.add(refusal);
+                if (refusals.size() > REFUSALS_KEPT) {
+                    refusals.removeFirst();
+                }
+            }
+            case Change.Advanced advanced -> series.merge(advanced.series(), advanced.last(), Math::max);
+        }
+    }
+
+    private void store(Run run) {
         String earlier = idsByKey.put(run.key(), run.id());
         if (earlier != null && !earlier.equals(run.id())) {
             runsById.remove(earlier);
@@ -117,35 +210,6 @@ final class Book implements LedgerView {
             unpublished.remove(run.id());
             remakes.remove(run.id());
         }
-        return run;
-    }
-
-    void put(String runId, Execution execution) {
-        executions.put(runId, execution);
-    }
-
-    void awaitPublication(Publication publication) {
-        unpublished.put(publication.receipt().runId(), publication);
-    }
-
-    void noteRemake(String runId, @Nullable Remake remake) {
-        remakes.compute(runId, (_, _) -> remake);
-    }
-
-    void bind(WarehouseMark mark) {
-        warehouse = mark;
-    }
-
-    void note(Refusal refusal) {
-        refusals.add(refusal);
-        if (refusals.size() > REFUSALS_KEPT) {
-            refusals.removeFirst();
-        }
-    }
-
-    /** A series never moves back. */
-    void advanceSeries(String name, long last) {
-        series.merge(name, last, Math::max);
     }
 
     @Override

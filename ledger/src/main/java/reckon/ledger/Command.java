@@ -11,7 +11,7 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.plan.night.Night;
 
-/** One change to the ledger. The names of these records and of their components are a stored format. */
+/** A request to change the ledger. The log holds only what the leader makes of it. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command {
     /** A step of one run. It counts only if it enters the log in the term of the leader that decided on it. */
@@ -123,7 +123,7 @@ public sealed interface Command {
     /**
      * Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}.
      *
-     * @param mark where the warehouse's logbook stood then; null in stored format 1
+     * @param mark where the warehouse's logbook stood then
      */
     record MarkPublished(String runId, @Nullable WarehouseMark mark) implements Command {}
 

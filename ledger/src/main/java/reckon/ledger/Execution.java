@@ -31,41 +31,59 @@ public record Execution(
         seen = Objects.requireNonNullElse(seen, List.of());
     }
 
-    record Judged(Execution next, List<Verdict> verdicts) {}
+    /** @param accepted the items that are new */
+    record Judged(List<Item> accepted, List<Verdict> verdicts) {}
 
-    static Execution fresh(byte[] plan, List<String> seen, int number, SortedMap<String, Long> series) {
-        return new Execution(plan, seen, number, series, Collections.emptySortedMap(), Collections.emptySortedSet());
+    static Execution queued(byte[] plan, List<String> seen) {
+        return new Execution(
+                plan,
+                seen,
+                0,
+                Collections.emptySortedMap(),
+                Collections.emptySortedMap(),
+                Collections.emptySortedSet());
+    }
+
+    Execution begun(int newNumber, SortedMap<String, Long> seriesSeen) {
+        return new Execution(
+                plan, seen, newNumber, seriesSeen, Collections.emptySortedMap(), Collections.emptySortedSet());
+    }
+
+    Execution with(List<Item> accepted, List<String> newlyLost) {
+        SortedMap<String, Item> all = new TreeMap<>(agreed);
+        accepted.forEach(item -> all.put(item.name(), item));
+        SortedSet<String> allLost = new TreeSet<>(lost);
+        allLost.addAll(newlyLost);
+        return new Execution(
+                plan,
+                seen,
+                number,
+                series,
+                Collections.unmodifiableSortedMap(all),
+                Collections.unmodifiableSortedSet(allLost));
     }
 
     /** The items share the entry but not the verdict. */
     Judged judge(List<Item> items, List<String> newlyLost) {
-        SortedMap<String, Item> accepted = new TreeMap<>(agreed);
-        SortedSet<String> allLost = new TreeSet<>(lost);
-        allLost.addAll(newlyLost);
-        Set<String> stale = new HashSet<>(allLost);
+        SortedMap<String, Item> accepted = new TreeMap<>();
+        Set<String> stale = new HashSet<>(lost);
+        stale.addAll(newlyLost);
         List<Verdict> verdicts = new ArrayList<>();
         for (Item item : items) {
-            Item standing = accepted.get(item.name());
+            Item standing = agreed.getOrDefault(item.name(), accepted.get(item.name()));
             Verdict verdict;
             if (standing != null) {
                 verdict = standing.hasValueOf(item) ? Verdict.ACCEPTED : Verdict.CONFLICT;
             } else {
                 verdict = item.restsOn().stream().anyMatch(stale::contains) ? Verdict.STALE : Verdict.ACCEPTED;
             }
-            if (verdict == Verdict.ACCEPTED) {
-                accepted.putIfAbsent(item.name(), item);
-            } else {
+            if (verdict != Verdict.ACCEPTED) {
                 stale.add(item.name());
+            } else if (standing == null) {
+                accepted.put(item.name(), item);
             }
             verdicts.add(verdict);
         }
-        Execution next = new Execution(
-                plan,
-                seen,
-                number,
-                series,
-                Collections.unmodifiableSortedMap(accepted),
-                Collections.unmodifiableSortedSet(allLost));
-        return new Judged(next, List.copyOf(verdicts));
+        return new Judged(List.copyOf(accepted.values()), List.copyOf(verdicts));
     }
 }

@@ -8,8 +8,8 @@ import reckon.ledger.Reply.Refused;
 import reckon.plan.Receipt;
 
 /**
- * The state machine. Equal commands in equal order give equal states and replies. It is for one thread at a time, and
- * never blocks.
+ * The rules. Only the leader applies them, to a {@link Draft}, so they can change from one release to the next. It is for
+ * one thread at a time, and never blocks.
  */
 public final class LedgerState {
     /** The error of a run that a user has ended. */
@@ -46,7 +46,7 @@ public final class LedgerState {
         return book.stored();
     }
 
-    /** Applies the command of one log entry. Indexes must rise, and may skip. */
+    /** Applies the command of one decision. Indexes must rise, and may skip. */
     public Reply apply(long index, long term, Command command) {
         return apply(index, term, command, 1);
     }

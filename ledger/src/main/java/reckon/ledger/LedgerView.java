@@ -15,6 +15,7 @@ public interface LedgerView {
     /** Empty until the first leader has chosen one. */
     String ledgerId();
 
+    /** The number of the last decision that changed it. */
     long appliedIndex();
 
     /** The latest entry of its warehouse that this ledger has noted. Empty until it has taken one over. */

@@ -6,73 +6,72 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 
 /**
- * The state machine as a replicated log sees it: entries and snapshots of bytes. A large command is cut into several
- * entries, and takes effect with the last of them.
+ * The ledger as a replicated log sees it: entries and snapshots of bytes. It stores decisions and judges nothing, so no
+ * change of a rule alters what was logged. A large decision is cut into several entries, and takes effect with the last.
  */
 public final class Replica {
     /** Of entries, snapshots and the folder that holds them. */
-    public static final StoredFormat FORMAT = new StoredFormat(2, 1);
+    public static final StoredFormat FORMAT = new StoredFormat(3, 1);
 
     /** Small enough that one entry neither passes the log's limit nor delays a heartbeat. */
     public static final int PART_BYTES = 1 << 20;
 
     public static final int MAX_PARTS = 128;
-    private static final int HEADER_BYTES = 1 + Long.BYTES + 2 * Integer.BYTES;
+    private static final int FIRST_FORMAT_OF_DECISIONS = 3;
 
-    /** @param submission the number that its proposer gave it */
-    public record Applied(long submission, Command command, Reply reply) {}
+    /**
+     * @param submission the number that its proposer gave it
+     * @param counts false if it came too late, and has changed nothing
+     * @param identifies whether it gave the ledger an id
+     */
+    public record Applied(long submission, boolean counts, boolean changes, boolean identifies) {}
 
     record Part(long term, long submission, int number, byte[] bytes) {}
 
     record Snapshot(Book.Stored book, List<Part> waiting) {}
 
-    private final LedgerState state;
+    /** Empty but for the ledger's id while there is a former log. */
+    private final Book book;
+
     private final List<Part> waiting = new ArrayList<>();
+    private final List<FormerLog.Entry> formerTail = new ArrayList<>();
+    private Book.@Nullable Stored formerSnapshot;
 
     public Replica() {
-        state = new LedgerState();
+        book = new Book();
     }
 
     public Replica(byte[] snapshot) {
         Snapshot stored = FORMAT.unpack(snapshot, Snapshot.class, "The ledger's snapshot");
-        state = new LedgerState(new Book(stored.book()));
         waiting.addAll(stored.waiting());
-    }
-
-    /** More than {@link #MAX_PARTS} entries must not be submitted. */
-    public static List<byte[]> entriesOf(long submission, Command command) {
-        byte[] whole = FORMAT.pack(command);
-        int parts = Math.ceilDiv(whole.length, PART_BYTES);
-        List<byte[]> entries = new ArrayList<>();
-        for (int number = 0; number < parts; number++) {
-            int length = Math.min(PART_BYTES, whole.length - number * PART_BYTES);
-            entries.add(ByteBuffer.allocate(HEADER_BYTES + length)
-                    .put((byte) FORMAT.version())
-                    .putLong(submission)
-                    .putInt(number)
-                    .putInt(parts)
-                    .put(whole, number * PART_BYTES, length)
-                    .array());
+        if (snapshot[0] >= FIRST_FORMAT_OF_DECISIONS) {
+            book = new Book(stored.book());
+        } else {
+            book = new Book();
+            formerSnapshot = stored.book();
+            stored.book().ledgerIds().forEach(book::identify);
         }
-        return entries;
     }
 
-    /** Empty while the entry's command lacks other parts. */
+    /** Empty while the entry's decision lacks other parts, and for an entry of a former log. */
     public Optional<Applied> apply(long index, long term, ByteBuffer entry) {
         String what = "Log entry " + index;
-        FORMAT.check(entry.get(), what);
+        int format = entry.get();
+        FORMAT.check(format, what);
         long submission = entry.getLong();
         int number = entry.getInt();
         int parts = entry.getInt();
         byte[] bytes = new byte[entry.remaining()];
         entry.get(bytes);
 
-        // The rest of an earlier leader's command will never come.
+        // The rest of an earlier leader's decision will never come.
         waiting.removeIf(part -> part.term() != term);
-        if (waiting.size() == 2 * MAX_PARTS) {
+        if (waiting.size() >= MAX_PARTS + Math.max(MAX_PARTS, parts)) {
             waiting.removeFirst();
         }
         waiting.add(new Part(term, submission, number, bytes));
@@ -86,15 +85,67 @@ public final class Replica {
         waiting.removeIf(part -> part.submission() == submission);
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         own.forEach(part -> whole.writeBytes(part.bytes()));
-        Command command = FORMAT.unpack(whole.toByteArray(), Command.class, what);
-        return Optional.of(new Applied(submission, command, state.apply(index, term, command, parts)));
+        if (format < FIRST_FORMAT_OF_DECISIONS) {
+            hold(new FormerLog.Entry(
+                    index, term, FORMAT.unpack(whole.toByteArray(), FormerCommand.class, what), parts));
+            return Optional.empty();
+        }
+        return Optional.of(store(submission, term, FORMAT.unpack(whole.toByteArray(), Decision.class, what)));
+    }
+
+    private Applied store(long submission, long term, Decision decision) {
+        if (decision.term() != term || decision.changes().isEmpty()) {
+            return new Applied(submission, decision.term() == term, false, false);
+        }
+        if (decision.number() != book.appliedIndex() + 1) {
+            return new Applied(submission, false, false, false);
+        }
+        formerSnapshot = null;
+        formerTail.clear();
+        book.advanceTo(decision.number());
+        decision.changes().forEach(book::store);
+        return new Applied(
+                submission, true, true, decision.changes().stream().anyMatch(Change.Identified.class::isInstance));
+    }
+
+    private void hold(FormerLog.Entry entry) {
+        if (book.appliedIndex() >= 0) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "Log entry " + entry.index() + " was written by an earlier release, after the upgrade");
+        }
+        if (formerSnapshot == null) {
+            formerSnapshot = new Book().stored();
+        }
+        formerTail.add(entry);
+        if (entry.command() instanceof FormerCommand.Identify(String ledgerId)) {
+            book.identify(ledgerId);
+        }
+    }
+
+    /** While it is present, no command can be judged and no snapshot taken. */
+    public Optional<FormerLog> formerLog() {
+        return Optional.ofNullable(formerSnapshot).map(snapshot -> new FormerLog(snapshot, List.copyOf(formerTail)));
+    }
+
+    /** It can be used on another thread, while entries are applied here. */
+    public Draft draft() {
+        requireUpgraded();
+        return new Draft(book.copy());
     }
 
     public byte[] snapshot() {
-        return FORMAT.pack(new Snapshot(state.stored(), waiting));
+        requireUpgraded();
+        return FORMAT.pack(new Snapshot(book.stored(), waiting));
+    }
+
+    private void requireUpgraded() {
+        if (formerSnapshot != null) {
+            throw new IllegalStateException("The log of an earlier release has no baseline yet");
+        }
     }
 
     public LedgerView view() {
-        return state.view();
+        return book;
     }
 }

@@ -69,7 +69,7 @@ final class RunSteps {
             return refused;
         }
         Execution.Judged judged = executionOf(run).judge(agree.items(), agree.lost());
-        book.put(run.id(), judged.next());
+        book.agree(run.id(), judged.accepted(), agree.lost());
         book.put(run.plus(1, 0));
         return new Reply.Verdicts(judged.verdicts());
     }
@@ -82,8 +82,7 @@ final class RunSteps {
         if (refused != null) {
             return refused;
         }
-        Execution execution = executionOf(run);
-        book.put(run.id(), Execution.fresh(execution.plan(), execution.seen(), number + 1, execution.series()));
+        book.begin(run.id(), number + 1, executionOf(run).series());
         return new Reply.Changed(book.put(run.plus(1, 0)));
     }
 

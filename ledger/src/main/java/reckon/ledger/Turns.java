@@ -24,7 +24,7 @@ final class Turns {
             if (run.state() == State.QUEUED && obstacleOf(run).isEmpty()) {
                 Execution execution = book.execution(run.id()).orElseThrow();
                 if (isCurrent(run, execution)) {
-                    book.put(run.id(), Execution.fresh(execution.plan(), execution.seen(), 0, book.series()));
+                    book.begin(run.id(), 0, book.series());
                     book.put(run.in(State.RUNNING, run.result()));
                 }
             }

@@ -49,8 +49,7 @@ final class Unpublished {
         if (run.state() != State.COMMITTED || last.isEmpty()) {
             return new Refused(Reason.WRONG_STATE, "Run '" + run.key() + "' cannot be made again");
         }
-        Execution execution = last.get();
-        book.put(run.id(), Execution.fresh(execution.plan(), execution.seen(), number + 1, execution.series()));
+        book.begin(run.id(), number + 1, last.get().series());
         book.noteRemake(run.id(), Remake.UNDER_WAY);
         return new Reply.Changed(run);
     }

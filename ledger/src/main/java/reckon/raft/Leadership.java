@@ -2,17 +2,22 @@ package reckon.raft;
 
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
+import reckon.ledger.FormerLog;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Replica;
 
-/** Tells the listener what happened, on one thread. A leader is announced only once the ledger has its id. */
+/** Tells the listener what happened, on one thread. A leader is announced only once the ledger is upgraded and has its id. */
 final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     private static final Duration IDENTIFY_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration UPGRADE_PAUSE = Duration.ofSeconds(1);
     private static final long NOT_FORCED = Long.MAX_VALUE;
 
     private final LedgerListener listener;
@@ -21,6 +26,7 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     private final ExecutorService events = Submissions.thread("ledger-events");
     private volatile long announcedTerm;
     private volatile boolean identifying;
+    private volatile @Nullable String obstacle;
     private volatile long forcedAtIndex = NOT_FORCED;
 
     Leadership(LedgerListener listener, Submissions submissions, Supplier<@Nullable RaftNode> nodes) {
@@ -44,11 +50,13 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
 
     @Override
     public void applied(long index, Replica.Applied applied) {
-        if (applied.command() instanceof Command.Identify && index > forcedAtIndex) {
+        if (applied.identifies() && index > forcedAtIndex) {
             forcedAtIndex = NOT_FORCED;
         }
-        Submissions.executeUnlessClosed(events, () -> listener.applied(index, applied.command(), applied.reply()));
-        submissions.settle(applied.submission(), new Outcome.Applied(applied.reply()));
+        if (applied.changes()) {
+            Submissions.executeUnlessClosed(events, listener::changed);
+        }
+        submissions.applied(applied);
     }
 
     @Override
@@ -73,7 +81,10 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
         if (node == null || term == announcedTerm || identifying) {
             return;
         }
-        if (isForced() || node.machine().read(LedgerView::ledgerId).isEmpty()) {
+        Optional<FormerLog> former = node.machine().formerLog();
+        if (former.isPresent()) {
+            upgrade(node, former.get());
+        } else if (isForced() || node.machine().read(LedgerView::ledgerId).isEmpty()) {
             identifying = true;
             String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
             var _ = submissions
@@ -86,6 +97,29 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
             announcedTerm = term;
             listener.leadershipGained(term);
         }
+    }
+
+    private void upgrade(RaftNode node, FormerLog former) {
+        identifying = true;
+        var _ = submissions
+                .submitBaseline(node, former, listener.witness(), IDENTIFY_TIMEOUT)
+                .thenAccept(outcome -> {
+                    obstacle = outcome instanceof Outcome.Rejected(String reason) ? reason : null;
+                    long pauseMillis = outcome instanceof Outcome.Applied ? 0 : UPGRADE_PAUSE.toMillis();
+                    CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
+                            .execute(() -> {
+                                identifying = false;
+                                roleChanged();
+                            });
+                });
+    }
+
+    /** Why this member leads and cannot upgrade the ledger. */
+    Optional<Standing> obstacle() {
+        RaftNode node = nodes.get();
+        return Optional.ofNullable(obstacle)
+                .filter(_ -> node != null && node.leadingTerm() != 0 && !isAnnounced())
+                .map(reason -> new Standing(Standing.Phase.BLOCKED, "The ledger cannot be upgraded yet. " + reason));
     }
 
     @Override

@@ -1,7 +1,6 @@
 package reckon.raft;
 
-import reckon.ledger.Command;
-import reckon.ledger.Reply;
+import reckon.ledger.Witness;
 
 /**
  * Told of changes, in order, on one thread. It may read and submit, but must not wait for a submission. A read may
@@ -15,5 +14,8 @@ public interface LedgerListener {
     void leadershipLost();
 
     /** On every member, also for entries replayed at a start, but not for those that a snapshot covers. */
-    void applied(long index, Command command, Reply reply);
+    void changed();
+
+    /** Asked on another thread, by the first leader after an upgrade, before it is announced. */
+    Witness witness();
 }

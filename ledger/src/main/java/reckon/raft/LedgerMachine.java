@@ -24,6 +24,8 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
+import reckon.ledger.Draft;
+import reckon.ledger.FormerLog;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Replica;
 
@@ -53,6 +55,18 @@ final class LedgerMachine extends BaseStateMachine {
     <T> T read(Function<LedgerView, T> reader) {
         synchronized (lock) {
             return reader.apply(replica.view());
+        }
+    }
+
+    Draft draft() {
+        synchronized (lock) {
+            return replica.draft();
+        }
+    }
+
+    Optional<FormerLog> formerLog() {
+        synchronized (lock) {
+            return replica.formerLog();
         }
     }
 
@@ -133,12 +147,17 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
-        if (failure != null || last.getIndex() < 0) {
+        if (failure != null || last.getIndex() < 0 || formerLog().isPresent()) {
             return -1;
         }
         byte[] bytes;
         synchronized (lock) {
-            bytes = replica.snapshot();
+            try {
+                bytes = replica.snapshot();
+            } catch (RuntimeException e) {
+                // The library then keeps the log and goes on. At any other exception it closes the server.
+                throw new IOException("Cannot encode the ledger's snapshot", e);
+            }
         }
         File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
         MemberFolder.writeDurably(file.toPath(), bytes);

@@ -4,23 +4,34 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.ledger.Replica;
 import reckon.plan.Json;
 
-/** The one call that passes a closed {@link Gate}. It shares the port and the certificates of Raft's traffic. */
+/**
+ * The one call that passes a closed {@link Gate}. It shares the port and the certificates of Raft's traffic. A member of
+ * another release is neither answered nor heard, so no gate opens on its word, and its own stays closed.
+ */
 final class PeerLinks implements AutoCloseable {
     static final String SERVICE = "reckon.Gate";
     static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -33,7 +44,12 @@ final class PeerLinks implements AutoCloseable {
         FORCE
     }
 
-    record Question(Wish wish, Report from) {}
+    /** @param format of the sender's ledger; null from a release before 0.5.0 */
+    record Question(Wish wish, Report from, @Nullable Integer format) {
+        Question(Wish wish, Report from) {
+            this(wish, from, Replica.FORMAT.version());
+        }
+    }
 
     enum Leave {
         NONE,
@@ -41,7 +57,11 @@ final class PeerLinks implements AutoCloseable {
         NOT_A_MEMBER
     }
 
-    record Answer(Report report, Leave leave) {}
+    record Answer(Report report, Leave leave, @Nullable Integer format) {
+        Answer(Report report, Leave leave) {
+            this(report, leave, Replica.FORMAT.version());
+        }
+    }
 
     private static final MethodDescriptor<Question, Answer> ASK = MethodDescriptor.newBuilder(
                     new AsJson<>(Question.class), new AsJson<>(Answer.class))
@@ -49,16 +69,25 @@ final class PeerLinks implements AutoCloseable {
             .setFullMethodName(SERVICE + "/Ask")
             .build();
 
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
+
     private final SslContext tls;
+    private final Set<String> ofOtherRelease = new ConcurrentSkipListSet<>();
     private final Map<Member, ManagedChannel> channels = new ConcurrentHashMap<>();
 
     PeerLinks(SslContext tls) {
         this.tls = tls;
     }
 
-    static ServerServiceDefinition service(Function<Question, CompletableFuture<Answer>> answerer) {
+    ServerServiceDefinition service(Function<Question, CompletableFuture<Answer>> answerer) {
         return ServerServiceDefinition.builder(SERVICE)
                 .addMethod(ASK, ServerCalls.asyncUnaryCall((question, caller) -> {
+                    if (isOfOtherRelease(question.from(), question.format())) {
+                        caller.onError(Status.FAILED_PRECONDITION
+                                .withDescription("this member runs another release")
+                                .asRuntimeException());
+                        return;
+                    }
                     var _ = answerer.apply(question).whenComplete((answer, failure) -> {
                         if (failure == null) {
                             caller.onNext(answer);
@@ -69,6 +98,29 @@ final class PeerLinks implements AutoCloseable {
                     });
                 }))
                 .build();
+    }
+
+    private boolean isOfOtherRelease(Report sender, @Nullable Integer format) {
+        if (Objects.equals(format, Replica.FORMAT.version())) {
+            ofOtherRelease.remove(sender.member().id());
+            return false;
+        }
+        if (ofOtherRelease.add(sender.member().id())) {
+            LOG.warn(
+                    "Refused {}, which runs another release of Reckon. All nodes need the same.",
+                    sender.member().describe());
+        }
+        return true;
+    }
+
+    /** Names the members that were last heard with another release, which may be why this one cannot join. */
+    Standing explain(Standing standing) {
+        return standing.phase() != Standing.Phase.BLOCKED || ofOtherRelease.isEmpty()
+                ? standing
+                : new Standing(
+                        standing.phase(),
+                        "Another release of Reckon runs on %s, and all nodes need the same. %s"
+                                .formatted(String.join(", ", ofOtherRelease), standing.detail()));
     }
 
     /** Empty if that member did not answer in time. */
@@ -87,8 +139,9 @@ final class PeerLinks implements AutoCloseable {
             @Override
             public void onNext(Answer answer) {
                 // Another member may listen at that address by now.
-                result.complete(
-                        Optional.of(answer).filter(it -> it.report().member().equals(member)));
+                result.complete(Optional.of(answer)
+                        .filter(it -> it.report().member().equals(member))
+                        .filter(it -> !isOfOtherRelease(it.report(), it.format())));
             }
 
             @Override

@@ -71,7 +71,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         }
     }
 
-    /** Only the leader can submit. It encodes the command. The future never fails, and is complete within the timeout. */
+    /** Only the leader can submit. The future never fails. The timeout leaves out the time taken to judge and encode. */
     public CompletableFuture<Outcome> submit(Command command, Duration timeout) {
         return leadership.isAnnounced()
                 ? submissions.submit(node(), command, timeout)
@@ -189,7 +189,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         Joining joining = new Joining(current, links, config.members());
         try (current) {
             while (current.isAlive() && !joining.isSuperseded()) {
-                stand(joining.step(leadership.isForced()));
+                stand(leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced()))));
                 leadership.check(current);
                 if (standing.phase() == Phase.VOTING) {
                     current.adaptElectionTimeout();
@@ -233,7 +233,7 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private RaftNode newNode() throws IOException {
-        return new RaftNode(config, tls, leadership, PeerLinks.service(this::answer));
+        return new RaftNode(config, tls, leadership, links.service(this::answer));
     }
 
     private void stand(Standing next) {

@@ -1,7 +1,6 @@
 package reckon.raft;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,15 +9,41 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import reckon.ledger.Command;
+import reckon.ledger.FormerLog;
+import reckon.ledger.Proposal;
 import reckon.ledger.Replica;
+import reckon.ledger.Reply;
+import reckon.ledger.Witness;
+import reckon.plan.ReckonException;
 
-/** The commands that this member has proposed and not yet seen applied. */
+/** The leader's commands until they are applied. They are judged in order, each on what the one before has left. */
 final class Submissions implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Submissions.class);
     private static final int MAX_PENDING = 1024;
+    private static final long LOOK_AT_ROLE_MILLIS = 50;
+    /** For its turn, so that even the shortest timeout lets a command be judged by an idle leader. */
+    private static final long LEAST_WAIT_MILLIS = 1_000;
 
-    private final Map<Long, CompletableFuture<Outcome>> pending = new ConcurrentHashMap<>();
-    private final ExecutorService appender = thread("ledger-submit");
+    private static final String NOT_LEADER = "This coordinator is not the leader";
+
+    private static final class Pending {
+        final long number = ThreadLocalRandom.current().nextLong();
+        final long submittedNanos = System.nanoTime();
+        final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+        /** By the thread that judges it, or by its timeout. */
+        final AtomicBoolean taken = new AtomicBoolean();
+
+        volatile @Nullable Reply reply;
+    }
+
+    private final Map<Long, Pending> pending = new ConcurrentHashMap<>();
+    private final ExecutorService judge = thread("ledger-submit");
     /** Callers' continuations run here, and never on a thread of the library. */
     private final ExecutorService replies = thread("ledger-replies");
 
@@ -36,55 +61,117 @@ final class Submissions implements AutoCloseable {
     }
 
     CompletableFuture<Outcome> submit(RaftNode node, Command command, Duration timeout) {
-        if (node.leadingTerm() == 0) {
-            return notSubmitted("This coordinator is not the leader");
+        return submit(node, timeout, term -> {
+            Proposal proposal = command instanceof Command.NoOp
+                    ? Proposal.nothing(term)
+                    : node.machine().draft().decide(term, command);
+            if (proposal.parts() > Replica.MAX_PARTS) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        "The run's plan or list of files takes %d MiB in the ledger, and the limit is %d"
+                                .formatted(proposal.parts(), Replica.MAX_PARTS));
+            }
+            return proposal;
+        });
+    }
+
+    CompletableFuture<Outcome> submitBaseline(RaftNode node, FormerLog log, Witness witness, Duration timeout) {
+        return submit(node, timeout, term -> log.baseline(term, witness));
+    }
+
+    private CompletableFuture<Outcome> submit(RaftNode node, Duration timeout, LongFunction<Proposal> decide) {
+        long term = node.leadingTerm();
+        if (term == 0 || judge.isShutdown()) {
+            return notSubmitted(NOT_LEADER);
         }
         if (pending.size() >= MAX_PENDING) {
             return notSubmitted(MAX_PENDING + " commands are already waiting for the ledger");
         }
-        long submission = ThreadLocalRandom.current().nextLong();
-        // Before the timeout starts, or one that is too large would time out while it is encoded.
-        List<byte[]> entries = Replica.entriesOf(submission, command);
-        if (entries.size() > Replica.MAX_PARTS) {
-            return CompletableFuture.completedFuture(new Outcome.TooLarge(
-                    "The run's plan or list of files takes %d MiB in the ledger, and the limit is %d"
-                            .formatted(entries.size(), Replica.MAX_PARTS)));
-        }
-        CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-        pending.put(submission, outcome);
-        executeUnlessClosed(appender, () -> append(node, submission, entries));
-        return outcome.completeOnTimeout(
-                        new Outcome.Unknown("No majority answered within " + timeout.toMillis() + " ms"),
-                        timeout.toMillis(),
-                        TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> pending.remove(submission));
+        Pending own = new Pending();
+        pending.put(own.number, own);
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        executeUnlessClosed(judge, () -> {
+            turn.complete(null);
+            if (!own.taken.getAndSet(true)) {
+                propose(node, term, own, timeout, decide);
+            }
+        });
+        var _ = turn.orTimeout(Math.max(timeout.toMillis(), LEAST_WAIT_MILLIS), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> {
+                    if (!own.taken.getAndSet(true)) {
+                        settle(own, new Outcome.NotSubmitted(noMajority(timeout)));
+                    }
+                    return null;
+                });
+        return own.outcome.whenComplete((_, _) -> pending.remove(own.number));
     }
 
     static CompletableFuture<Outcome> notSubmitted(String reason) {
         return CompletableFuture.completedFuture(new Outcome.NotSubmitted(reason));
     }
 
-    private void append(RaftNode node, long submission, List<byte[]> entries) {
-        for (byte[] entry : entries) {
-            // Even "not the leader" is no refusal: the library also says it of entries that it has already sent out.
-            var _ = node.append(entry).exceptionally(failure -> {
-                settle(submission, new Outcome.Unknown(RaftNode.rootOf(failure).toString()));
-                return null;
-            });
+    private void propose(RaftNode node, long term, Pending own, Duration timeout, LongFunction<Proposal> decide) {
+        if (node.leadingTerm() != term) {
+            settle(own, new Outcome.NotSubmitted(NOT_LEADER));
+            return;
+        }
+        // Judging does not count against the timeout, or a command that is too large would only ever time out.
+        long leftNanos = timeout.toNanos() - (System.nanoTime() - own.submittedNanos);
+        Proposal proposal;
+        try {
+            proposal = decide.apply(term);
+        } catch (RuntimeException | VirtualMachineError e) {
+            settle(own, new Outcome.Rejected(reasonOf(e)));
+            return;
+        }
+        own.reply = proposal.reply();
+        own.outcome.completeOnTimeout(new Outcome.Unknown(noMajority(timeout)), leftNanos, TimeUnit.NANOSECONDS);
+        // Even "not the leader" is no refusal: the library also says it of entries that it has already sent out.
+        CompletableFuture<Void> appended = CompletableFuture.allOf(proposal.entries(own.number).stream()
+                .map(entry -> node.append(entry).exceptionally(failure -> {
+                    settle(own, new Outcome.Unknown(RaftNode.rootOf(failure).toString()));
+                    return null;
+                }))
+                .toArray(CompletableFuture<?>[]::new));
+        while (proposal.hasChanges() && !appended.isDone() && node.leadingTerm() == term && !judge.isShutdown()) {
+            appended.copy()
+                    .completeOnTimeout(null, LOOK_AT_ROLE_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
         }
     }
 
-    void settle(long submission, Outcome outcome) {
-        CompletableFuture<Outcome> waiting = pending.get(submission);
-        if (waiting != null) {
-            executeUnlessClosed(replies, () -> waiting.complete(outcome));
+    private static String reasonOf(Throwable failure) {
+        if (failure instanceof ReckonException known) {
+            return known.getMessage();
         }
+        LOG.error("A command cannot be stored", failure);
+        return "The ledger cannot store this: " + failure;
+    }
+
+    private static String noMajority(Duration timeout) {
+        return "No majority answered within " + timeout.toMillis() + " ms";
+    }
+
+    void applied(Replica.Applied applied) {
+        Pending own = pending.get(applied.submission());
+        Reply reply = own == null ? null : own.reply;
+        if (own != null && reply != null) {
+            settle(
+                    own,
+                    applied.counts()
+                            ? new Outcome.Applied(reply)
+                            : new Outcome.NotSubmitted("The ledger changed before the command reached it"));
+        }
+    }
+
+    private void settle(Pending own, Outcome outcome) {
+        executeUnlessClosed(replies, () -> own.outcome.complete(outcome));
     }
 
     @Override
     public void close() {
-        appender.shutdown();
+        judge.shutdown();
         replies.shutdown();
-        pending.values().forEach(waiting -> waiting.complete(new Outcome.Unknown("The coordinator is stopping")));
+        pending.values().forEach(own -> own.outcome.complete(new Outcome.Unknown("The coordinator is stopping")));
     }
 }

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -50,25 +48,39 @@ class ReplicaTest {
 
     @Test
     void snapshotAfterAnyEntryChangesNothing() {
-        List<byte[]> entries = entriesOf(history());
-        Replica restored = new Replica();
-        for (int index = 0; index < entries.size(); index++) {
-            Reply reply = restored.apply(index, 1, ByteBuffer.wrap(entries.get(index)))
-                    .orElseThrow()
-                    .reply();
-            assertThat(reply).isNotInstanceOf(Reply.Refused.class);
-            restored = new Replica(restored.snapshot());
+        Log restored = new Log();
+        for (Command command : history()) {
+            assertThat(restored.submit(command)).isNotInstanceOf(Reply.Refused.class);
+            restored.replica = new Replica(restored.replica.snapshot());
         }
-        assertThat(restored.snapshot()).isEqualTo(replay(entries).snapshot());
+        assertThat(restored.replica.snapshot())
+                .isEqualTo(Log.of(restored.entries).replica.snapshot());
+    }
+
+    @Test
+    void decisionCountsOnlyInItsTermAndOnTheBookThatWasJudged() {
+        Log log = logOf(List.of(new Command.Identify("id")));
+        Proposal first = log.decide(new Command.StartSeries("INV", 1));
+        Proposal rival = log.decide(new Command.StartSeries("INV", 7));
+        assertThat(log.append(first.entries(1).getFirst()).orElseThrow().counts())
+                .isTrue();
+        assertThat(log.append(rival.entries(2).getFirst()).orElseThrow().counts())
+                .isFalse();
+
+        Proposal late = log.decide(new Command.StartSeries("CRN", 1));
+        log.term++;
+        assertThat(log.append(late.entries(3).getFirst()).orElseThrow().counts())
+                .isFalse();
+        assertThat(log.view().series()).isEqualTo(Map.of("INV", 1L));
     }
 
     /** The stored files must never be changed: every release has to read what this one wrote. */
     @Test
     void readsEntriesAndASnapshotOfFormat1() throws IOException {
-        List<byte[]> entries = storedEntries(FORMAT_1);
-        Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_1.resolve("snapshot")));
-        for (Replica stored : List.of(replay(entries), fromSnapshot)) {
-            Replica today = replay(entriesOf(history()));
+        for (Log stored : List.of(
+                Log.of(storedEntries(FORMAT_1)).upgraded(),
+                storedSnapshot(FORMAT_1).upgraded())) {
+            Log today = logOf(history());
             assertThat(stored.view().unpublished()).isEqualTo(today.view().unpublished());
             assertThat(stored.view().series()).isEqualTo(Map.of("INV", 30L, "CRN", 3L));
             assertThat(stored.view().runs())
@@ -83,19 +95,16 @@ class ReplicaTest {
                             "cancelled FAILED");
 
             // Format 1 dropped a run's plan at its commit, and today's does once the run is visible.
-            byte[] visible = entriesOf(List.of(new Command.MarkPublished("id-4-1", null)))
-                    .getFirst();
-            List.of(stored, today).forEach(one -> one.apply(entries.size(), 1, ByteBuffer.wrap(visible)));
-            assertThat(stored.snapshot()).isEqualTo(today.snapshot());
+            List.of(stored, today).forEach(one -> one.submit(new Command.MarkPublished("id-4-1", null)));
+            assertSameContents(stored, today);
         }
     }
 
     /** The entries hold every command that format 2 added or changed. */
     @Test
     void readsEntriesAndASnapshotOfFormat2() throws IOException {
-        Replica fromEntries = replay(storedEntries(FORMAT_2));
-        Replica fromSnapshot = new Replica(Files.readAllBytes(FORMAT_2.resolve("snapshot")));
-        assertThat(fromEntries.snapshot()).isEqualTo(fromSnapshot.snapshot());
+        Log fromSnapshot = storedSnapshot(FORMAT_2).upgraded();
+        assertSameContents(Log.of(storedEntries(FORMAT_2)).upgraded(), fromSnapshot);
 
         LedgerView view = fromSnapshot.view();
         assertThat(view.runs())
@@ -127,36 +136,46 @@ class ReplicaTest {
                 .toList();
     }
 
+    private static Log storedSnapshot(Path format) throws IOException {
+        return new Log(new Replica(Files.readAllBytes(format.resolve("snapshot"))));
+    }
+
+    private static void assertSameContents(Log one, Log other) {
+        assertThat(((Book) one.view()).stored())
+                .usingRecursiveComparison()
+                .ignoringFields("appliedIndex")
+                .isEqualTo(((Book) other.view()).stored());
+    }
+
     @Test
     void largeCommandTakesEffectWithItsLastPartAndIsDroppedWhenTheRunEnds() {
         byte[] plan = new byte[5 * Replica.PART_BYTES / 2];
         new Random(1).nextBytes(plan);
-        List<byte[]> parts = Replica.entriesOf(1, new Command.Admit("night", "a", true, false, 0, 0, plan));
-        Replica replica =
-                new Replica(replay(List.of(parts.get(2), parts.get(0))).snapshot());
-        assertThat(replica.view().runs()).isEmpty();
+        List<byte[]> parts = new Log()
+                .decide(new Command.Admit("night", "a", true, false, 0, 0, plan))
+                .entries(1);
+        Log log = new Log(
+                new Replica(Log.of(List.of(parts.get(2), parts.get(0))).replica.snapshot()));
+        assertThat(log.view().runs()).isEmpty();
 
-        replica.apply(2, 1, ByteBuffer.wrap(parts.get(1)));
-        Run run = replica.view().run("night").orElseThrow();
+        log.append(parts.get(1));
+        Run run = log.view().run("night").orElseThrow();
         assertThat(run.logEntries()).isEqualTo(3);
-        assertThat(replica.view().execution(run.id()).orElseThrow().plan()).isEqualTo(plan);
+        assertThat(log.view().execution(run.id()).orElseThrow().plan()).isEqualTo(plan);
 
-        replica.apply(3, 1, ByteBuffer.wrap(parts.get(0)));
-        replica.apply(
-                4,
-                2,
-                ByteBuffer.wrap(
-                        Replica.entriesOf(2, new Command.Cancel("night")).getFirst()));
-        assertThat(replica.snapshot()).hasSizeLessThan(1_000);
+        log.append(parts.get(0));
+        log.term++;
+        log.submit(new Command.Cancel("night"));
+        assertThat(log.replica.snapshot()).hasSizeLessThan(1_000);
     }
 
     @Test
     void errorThatIsCutInsideACharacterAndAVeryLongNameAreStored() {
         String error = "x" + "👍".repeat(4_000);
         String series = "Kiel".repeat(20_000);
-        Replica replica = replay(entriesOf(
-                List.of(new Command.Refuse(new Refusal("night", 1, error)), new Command.StartSeries(series, 1))));
-        LedgerView restored = new Replica(replica.snapshot()).view();
+        Log log =
+                logOf(List.of(new Command.Refuse(new Refusal("night", 1, error)), new Command.StartSeries(series, 1)));
+        LedgerView restored = new Replica(log.replica.snapshot()).view();
         assertThat(restored.run("night").orElseThrow().result().error())
                 .startsWith("x👍")
                 .hasSize(4_003);
@@ -165,24 +184,16 @@ class ReplicaTest {
 
     @Test
     void laterFormatAndDamageAreRefused() {
-        byte[] snapshot = replay(entriesOf(history())).snapshot();
+        byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {3})).hasMessageContaining("has format 3");
-        assertThatThrownBy(() -> replay(List.of(new byte[] {3}))).hasMessageContaining("Log entry 0 has format 3");
+        assertThatThrownBy(() -> new Replica(new byte[] {4})).hasMessageContaining("has format 4");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {4}))).hasMessageContaining("Log entry 0 has format 4");
     }
 
-    private static List<byte[]> entriesOf(List<Command> commands) {
-        List<byte[]> entries = new ArrayList<>();
-        commands.forEach(command -> entries.addAll(Replica.entriesOf(entries.size(), command)));
-        return entries;
-    }
-
-    private static Replica replay(List<byte[]> entries) {
-        Replica replica = new Replica();
-        for (int index = 0; index < entries.size(); index++) {
-            replica.apply(index, 1, ByteBuffer.wrap(entries.get(index)));
-        }
-        return replica;
+    private static Log logOf(List<Command> commands) {
+        Log log = new Log();
+        commands.forEach(log::submit);
+        return log;
     }
 }

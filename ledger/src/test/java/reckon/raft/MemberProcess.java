@@ -3,9 +3,11 @@ package reckon.raft;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import reckon.ledger.Command;
-import reckon.ledger.Reply;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Witness;
 import reckon.peers.Identity;
 
 /**
@@ -33,18 +35,32 @@ final class MemberProcess {
             }
 
             @Override
-            public void applied(long index, Command command, Reply reply) {
-                IO.println("applied " + command);
+            public void changed() {}
+
+            @Override
+            public Witness witness() {
+                return (_, _, _) -> Witness.Trace.UNKNOWN;
             }
         };
         try (ReplicatedLedger ledger =
                 ReplicatedLedger.start(new LedgerConfig(arguments[0], Path.of(arguments[1]), members, tls), printer)) {
             IO.println("started");
+            Thread.ofPlatform().daemon().start(() -> printChanges(ledger));
             for (String name = IO.readln(); name != null; name = IO.readln()) {
                 Command command = name.isEmpty() ? new Command.NoOp() : new Command.StartSeries(name, 0);
                 IO.println("outcome "
                         + ledger.submit(command, Duration.ofSeconds(5)).join());
             }
+        }
+    }
+
+    private static void printChanges(ReplicatedLedger ledger) {
+        for (String last = ""; ; LockSupport.parkNanos(Duration.ofMillis(5).toNanos())) {
+            String now = ledger.standing().phase() + " with " + ledger.read(LedgerView::series);
+            if (!now.equals(last)) {
+                IO.println(now);
+            }
+            last = now;
         }
     }
 }

@@ -41,8 +41,20 @@ class ReplicatedLedgerTest {
             assertThat(cluster.leader()
                             .submit(new Command.Admit("night", "a", true, false, 0, 0, plan), Duration.ofMillis(1))
                             .join())
-                    .isInstanceOf(Outcome.TooLarge.class);
+                    .isInstanceOf(Outcome.Rejected.class);
             assertThat(cluster.leader().read(LedgerView::runs)).isEmpty();
+        }
+    }
+
+    @Test
+    void aCommandThatCannotBeStoredFailsAlone() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1).found()) {
+            assertThat(cluster.leader()
+                            .submit(new Command.StartSeries("half \ud83d", 1), TIMEOUT)
+                            .join())
+                    .isInstanceOf(Outcome.Rejected.class);
+            cluster.commit(new Command.StartSeries("INV", 1));
+            cluster.assertSeriesEverywhere(Map.of("INV", 1L));
         }
     }
 

@@ -33,6 +33,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
+import reckon.ledger.Witness;
 import reckon.peers.Identity;
 import reckon.peers.Role;
 
@@ -135,7 +136,12 @@ final class TestCluster implements AutoCloseable {
             }
 
             @Override
-            public void applied(long index, Command command, Reply reply) {}
+            public void changed() {}
+
+            @Override
+            public Witness witness() {
+                return (_, _, _) -> Witness.Trace.UNKNOWN;
+            }
         }));
     }
 

@@ -19,7 +19,7 @@ import reckon.api.Route;
 import reckon.gate.GateMessage;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
-import reckon.ledger.Reply;
+import reckon.ledger.Witness;
 import reckon.net.FormerTokens;
 import reckon.net.Receiver;
 import reckon.net.Seal;
@@ -140,14 +140,18 @@ public final class CoordinatorNode implements AutoCloseable {
         }
 
         @Override
-        public void applied(long index, Command command, Reply reply) {
-            if (!(command instanceof Command.NoOp)) {
-                leadership.ifPresent(leader -> {
-                    leader.publisher().wake();
-                    leader.scheduler().onLedgerChange();
-                });
-                changes.signal();
-            }
+        public void changed() {
+            leadership.ifPresent(leader -> {
+                leader.publisher().wake();
+                leader.scheduler().onLedgerChange();
+            });
+            changes.signal();
+        }
+
+        @Override
+        public Witness witness() {
+            return new WarehouseWitness(
+                    started.join().warehouse(), started.join().warehouseAddress());
         }
     }
 

@@ -255,7 +255,7 @@ final class Decisions implements AutoCloseable {
         var _ = majority.submit(command).thenAccept(outcome -> {
             if (outcome instanceof Outcome.Applied applied) {
                 onReply.accept(applied.reply());
-            } else if (outcome instanceof Outcome.TooLarge refused) {
+            } else if (outcome instanceof Outcome.Rejected refused) {
                 fail(command.runId(), refused.reason(), RunStatus.Figures.NONE);
             } else {
                 CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS)

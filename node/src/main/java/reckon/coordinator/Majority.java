@@ -58,7 +58,7 @@ final class Majority {
         return switch (submit(command).join()) {
             case Outcome.Applied applied -> applied.reply();
             case Outcome.NotSubmitted refused -> throw notLeader(refused.reason());
-            case Outcome.TooLarge refused -> throw new ReckonException(ReckonException.Kind.DATA, refused.reason());
+            case Outcome.Rejected refused -> throw new ReckonException(ReckonException.Kind.DATA, refused.reason());
             case Outcome.Unknown unknown -> throw notLeader(unknown.reason());
         };
     }

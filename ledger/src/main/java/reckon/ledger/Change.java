@@ -1,0 +1,41 @@
+package reckon.ledger;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Publication;
+import reckon.plan.WarehouseMark;
+
+/**
+ * What the log holds: one effect of a command that the leader has judged. The names of these records and of their
+ * components are a stored format, and so is what {@link Book} does with each.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface Change {
+    /** The whole contents, in place of a log of stored format 1 or 2. */
+    record Baseline(Book.Stored book) implements Change {}
+
+    record Identified(String ledgerId) implements Change {}
+
+    /** In place of its key's earlier run. What its state no longer needs is dropped. */
+    record Recorded(Run run) implements Change {}
+
+    record Planned(String runId, byte[] plan, List<String> seen) implements Change {}
+
+    /** An execution of the run's plan, without any item. */
+    record Begun(String runId, int execution, SortedMap<String, Long> series) implements Change {}
+
+    record Agreed(String runId, List<Item> accepted, List<String> lost) implements Change {}
+
+    record Awaited(Publication publication) implements Change {}
+
+    record Remaking(String runId, @Nullable Remake remake) implements Change {}
+
+    record Bound(WarehouseMark mark) implements Change {}
+
+    record TurnedAway(Refusal refusal) implements Change {}
+
+    /** A series never moves back. */
+    record Advanced(String series, long last) implements Change {}
+}

@@ -1,0 +1,173 @@
+package reckon.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.ledger.Witness.Trace;
+import reckon.plan.Json;
+import reckon.plan.Retention;
+
+/**
+ * Each sample is a coordinator's log and snapshot as that release wrote them, with what its status said at the end. They
+ * must never be changed. 0.3.0 and 0.4.0 judged the nights feb-01 and apr-02 in opposite ways.
+ */
+class FormerLogTest {
+    private static final int SNAPSHOT_INDEX = 511;
+    private static final int HEADER_BYTES = 17;
+
+    record Told(Map<String, Long> series, List<Outcome> runs) {}
+
+    record Outcome(
+            String key, String id, String state, int entries, boolean retired, List<Long> numbers, String error) {
+        static Outcome of(Run run) {
+            return new Outcome(
+                    run.key(),
+                    run.id(),
+                    run.state().name().toLowerCase(Locale.ROOT),
+                    run.logEntries(),
+                    run.retention() != Retention.KEPT,
+                    run.result().drawn().values().stream()
+                            .flatMap(numbers -> Stream.of(numbers.first(), numbers.last()))
+                            .toList(),
+                    run.result().error());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    void opensWithWhatClientsWereToldFromAnySnapshot(String release) throws IOException {
+        List<LogEntryProto> entries = entriesOf(release);
+        Replica late = new Replica(Files.readAllBytes(folderOf(release).resolve("snapshot")));
+        entries.stream().filter(entry -> entry.getIndex() > SNAPSHOT_INDEX).forEach(entry -> apply(late, entry));
+        Log leader = new Log(late).upgraded();
+        Log follower = replay(entries);
+        leader.entries.forEach(follower::append);
+
+        Told told = toldBy(release);
+        for (Log member : List.of(leader, follower, replay(entries).upgraded())) {
+            LedgerView view = new Replica(member.replica.snapshot()).view();
+            assertThat(view.runs().stream().map(Outcome::of)).containsExactlyInAnyOrderElementsOf(told.runs());
+            assertThat(view.series()).isEqualTo(told.series());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.3.0, feb-01, INPUT, COMMITTED, true",
+        "0.3.0, feb-01, RUN, COMMITTED, true",
+        "0.3.0, apr-02, NONE, FAILED, false",
+        "0.4.0, feb-01, NONE, FAILED, false",
+        "0.4.0, apr-02, UNKNOWN, FAILED, true"
+    })
+    void logThatEndsWithACommitIsReadWithTheWarehouse(
+            String release, String key, Trace trace, Run.State state, boolean usesNumbers) throws IOException {
+        String id = idOf(release, key);
+        List<LogEntryProto> before = entriesOf(release).stream()
+                .takeWhile(Predicate.not(entry -> commandOf(entry) instanceof FormerCommand.Publish it
+                        && it.runId().equals(id)))
+                .toList();
+        long last = replay(before).upgraded().view().series().get("INV");
+        Log log = replay(entriesOf(release).subList(0, before.size() + 1));
+        assertThatThrownBy(log::upgraded).hasMessageContaining(key);
+
+        LedgerView view = log.upgraded((_, _, _) -> trace).view();
+        assertThat(view.run(key).orElseThrow().state()).isEqualTo(state);
+        assertThat(view.series().get("INV") > last).isEqualTo(usesNumbers);
+    }
+
+    /** As if the warehouse had been away, and each leader had died before it could log a refusal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.3.0", "0.4.0"})
+    void numbersOfTheNextRunShowHowACommitWasJudged(String release) throws IOException {
+        List<String> ids = List.of(idOf(release, "feb-01"), idOf(release, "apr-02"));
+        Log log = replay(entriesOf(release).stream()
+                .filter(entry -> switch (commandOf(entry)) {
+                    case FormerCommand.Fail fail -> !ids.contains(fail.runId());
+                    case FormerCommand.MarkPublished mark -> !ids.contains(mark.runId());
+                    default -> true;
+                })
+                .toList());
+        LedgerView view = log.upgraded().view();
+        assertThat(toldBy(release).runs())
+                .allSatisfy(told -> assertThat(
+                                Outcome.of(view.run(told.key()).orElseThrow()).numbers())
+                        .isEqualTo(told.numbers()));
+    }
+
+    @Test
+    void entryOfAnEarlierReleaseIsNeverAppliedAfterTheUpgrade() throws IOException {
+        List<LogEntryProto> entries = entriesOf("0.4.0");
+        Replica upgraded = replay(entries).upgraded().replica;
+        assertThatThrownBy(() -> apply(upgraded, entries.getLast())).hasMessageContaining("earlier release");
+    }
+
+    private static Path folderOf(String release) {
+        return Path.of("src/test/resources/release-" + release);
+    }
+
+    private static Told toldBy(String release) {
+        return Json.TEXT.readValue(folderOf(release).resolve("told.json"), Told.class);
+    }
+
+    private static String idOf(String release, String key) {
+        return toldBy(release).runs().stream()
+                .filter(run -> run.key().equals(key))
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+
+    private static List<LogEntryProto> entriesOf(String release) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        try (Stream<Path> files = Files.list(folderOf(release))) {
+            Path segment = files.filter(file -> file.getFileName().toString().startsWith("log_"))
+                    .findFirst()
+                    .orElseThrow();
+            LogSegment.readSegmentFile(
+                    segment.toFile(),
+                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    SizeInBytes.valueOf("2MB"),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entries::add);
+        }
+        return entries.stream().filter(LogEntryProto::hasStateMachineLogEntry).toList();
+    }
+
+    private static FormerCommand commandOf(LogEntryProto entry) {
+        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+        return Replica.FORMAT.unpack(Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length), FormerCommand.class, "It");
+    }
+
+    private static Log replay(List<LogEntryProto> entries) {
+        Replica replica = new Replica();
+        entries.forEach(entry -> apply(replica, entry));
+        return new Log(replica);
+    }
+
+    private static void apply(Replica replica, LogEntryProto entry) {
+        replica.apply(
+                entry.getIndex(),
+                entry.getTerm(),
+                entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+    }
+}
