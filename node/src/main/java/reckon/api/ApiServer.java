@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
@@ -37,6 +38,7 @@ public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
     private static final int REQUEST_BYTES = 16 << 20;
     private static final int MOST_CONNECTIONS = 1024;
+    private static final int READING_SECONDS = 60;
 
     private record Reply(int status, Object body) {}
 
@@ -54,7 +56,7 @@ public final class ApiServer implements AutoCloseable {
         this.routes = routes;
         token = credentials.token();
         System.setProperty("sun.net.httpserver.nodelay", "true");
-        System.setProperty("sun.net.httpserver.maxReqTime", "60");
+        System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(READING_SECONDS));
         System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MOST_CONNECTIONS));
         if (Https.isNeeded(address)) {
             HttpsServer secure = HttpsServer.create();
@@ -101,7 +103,9 @@ public final class ApiServer implements AutoCloseable {
         if (start.length <= Request.SMALL_BYTES) {
             return reply(exchange, start);
         }
-        largeBodies.acquireUninterruptibly();
+        if (!awaitTurnForALargeBody()) {
+            return refuse(503, "too many large requests are under way; ask again");
+        }
         try {
             byte[] rest = exchange.getRequestBody().readNBytes(REQUEST_BYTES + 1 - start.length);
             return reply(
@@ -112,6 +116,16 @@ public final class ApiServer implements AutoCloseable {
                             .array());
         } finally {
             largeBodies.release();
+        }
+    }
+
+    /** For half of the time within which a request must have been read, so that its client still gets an answer. */
+    private boolean awaitTurnForALargeBody() {
+        try {
+            return largeBodies.tryAcquire(READING_SECONDS / 2, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 

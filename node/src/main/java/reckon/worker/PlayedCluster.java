@@ -194,7 +194,7 @@ final class PlayedCluster implements Effects {
 
         @Override
         public void sync(String run, long attempt, List<Page> pages) {
-            messages.add(() -> core.synced(run, attempt, true, now));
+            messages.add(() -> core.synced(run, attempt, null, now));
         }
 
         @Override

@@ -302,10 +302,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
         chores.execute(() -> {
             try {
                 store.sync(pages);
-                onCore(now -> core.synced(run, attempt, true, now));
+                onCore(now -> core.synced(run, attempt, null, now));
             } catch (ReckonException e) {
                 LOG.warn("Run {}: could not sync durable blocks: {}", run, e.getMessage());
-                onCore(now -> core.synced(run, attempt, false, now));
+                onCore(now -> core.synced(run, attempt, e.getMessage(), now));
             }
         });
     }

@@ -17,7 +17,9 @@ public final class ReckonException extends RuntimeException {
         /** This machine's disk is full. Another machine may do the work. */
         DISK_FULL,
         /** Another attempt may succeed. */
-        TRANSIENT
+        TRANSIENT,
+        /** This machine lacks an input file, or may not read it. Another machine may have it. */
+        UNREADABLE
     }
 
     private final Kind kind;

@@ -17,10 +17,10 @@ import reckon.protocol.RunShape.Peer;
 
 /**
  * Reports an attempt as finished once its durable blocks are synced on another machine, and syncs those of others.
- * Where there is no other machine they are synced here. When one of the two holders is lost, the other makes a new copy.
+ * Where no other machine takes them they are synced here, but a silent one is left to the leader to judge. When one of the two holders is lost, the other makes a new copy.
  */
 final class Replication {
-    private static final int MOST_BACKUPS = 3;
+    private static final int MOST_SILENT_BACKUPS = 3;
     private static final long SEAL_AGAIN_MILLIS = 400;
     private static final long LONGEST_SYNC_MILLIS = 20_000;
 
@@ -28,6 +28,7 @@ final class Replication {
         final Result result;
         final Output output;
         final List<String> tried = new ArrayList<>();
+        final List<String> silent = new ArrayList<>();
         /** The attempt counts already, so it neither fails nor is cancelled with this copy. */
         boolean isRepair;
 
@@ -80,12 +81,13 @@ final class Replication {
 
     private void tryNextBackup(Copy copy) {
         String backup = nextBackup(copy);
-        boolean hasTriedEnough = copy.tried.size() == MOST_BACKUPS || copy.isDamaged();
-        if (copy.isRepair && (backup == null || hasTriedEnough || backup.equals(run.self))) {
+        copy.silent.removeIf(run.avoided::contains);
+        boolean isCutOff = copy.silent.size() >= (backup.equals(run.self) ? 1 : MOST_SILENT_BACKUPS);
+        if (copy.isRepair && (isCutOff || copy.isDamaged() || backup.equals(run.self))) {
             copies.remove(copy.result.attempt());
             return;
         }
-        if (backup == null || hasTriedEnough) {
+        if (copy.isDamaged() || copy.tried.contains(run.self)) {
             String cause = copy.isDamaged()
                     ? "A durable block was damaged before it was copied"
                     : "Could not sync durable blocks on " + String.join(" or ", copy.tried);
@@ -93,6 +95,17 @@ final class Replication {
             run.session.report(new Report.Failed(run.name, copy.result.attempt(), Kind.TRANSIENT, cause));
             return;
         }
+        if (isCutOff) {
+            // Blocks that stayed here might be of use to nobody. The leader moves the task, or leaves one end out.
+            run.session.report(new Report.Unheard(run.name, copy.result.attempt(), copy.silent.getFirst()));
+            copy.tried.removeAll(copy.silent);
+            copy.silent.clear();
+            backup = nextBackup(copy);
+        }
+        ask(copy, backup);
+    }
+
+    private void ask(Copy copy, String backup) {
         copy.tried.add(backup);
         copy.deliveredMillis = run.now();
         List<Block> blocks = backup.equals(run.self) ? List.of() : copy.output.durableBlocks(copy.result.stage());
@@ -104,7 +117,7 @@ final class Replication {
     }
 
     /** A cut usually parts whole machines, so one that has not been tried comes first. */
-    private @Nullable String nextBackup(Copy copy) {
+    private String nextBackup(Copy copy) {
         List<Peer> roster = run.shape().roster();
         int start = Math.floorMod(Result.term(copy.result.task(), copy.result.stage()), roster.size());
         List<Peer> others = IntStream.range(0, roster.size())
@@ -112,9 +125,6 @@ final class Replication {
                 .filter(peer -> !peer.machine().equals(run.session.worker.machine()))
                 .filter(peer -> !peer.address().equals(run.self) && !run.avoided.contains(peer.address()))
                 .toList();
-        if (others.isEmpty()) {
-            return copy.tried.contains(run.self) ? null : run.self;
-        }
         List<String> triedMachines = others.stream()
                 .filter(peer -> copy.tried.contains(peer.address()))
                 .map(Peer::machine)
@@ -123,7 +133,7 @@ final class Replication {
                 .map(Peer::address)
                 .filter(address -> !copy.tried.contains(address))
                 .findFirst()
-                .orElse(null);
+                .orElse(run.self);
     }
 
     private void delivered(Copy copy, String backup) {
@@ -226,10 +236,11 @@ final class Replication {
         for (Copy copy : List.copyOf(copies.values())) {
             boolean isQuiet = outbox.quietMillis(copy.backup()) > run.peerSilenceMillis();
             boolean isStuck = outbox.quietMillis(copy.backup()) == 0 || copy.undelivered == 0;
-            if ((run.avoided.contains(copy.backup()) && !copy.backup().equals(run.self))
-                    || copy.isDamaged()
-                    || (copy.undelivered > 0 && isQuiet)
+            if ((run.avoided.contains(copy.backup()) && !copy.backup().equals(run.self)) || copy.isDamaged()) {
+                tryNextBackup(copy);
+            } else if ((copy.undelivered > 0 && isQuiet)
                     || (isStuck && run.now() - copy.deliveredMillis > LONGEST_SYNC_MILLIS)) {
+                copy.silent.add(copy.backup());
                 tryNextBackup(copy);
             } else if (copy.undelivered == 0 && run.now() - copy.sealMillis > SEAL_AGAIN_MILLIS) {
                 askToSeal(copy);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
@@ -117,11 +118,15 @@ public final class WorkerCore {
         returnedTo(run);
     }
 
-    public void synced(String runName, long attempt, boolean synced, long nowMillis) {
+    /** @param failure null if the blocks are on the disk */
+    public void synced(String runName, long attempt, @Nullable String failure, long nowMillis) {
         session.setClock(nowMillis);
         WorkerRun run = runs.get(runName);
         if (run != null) {
-            run.synced(attempt, synced);
+            if (failure != null) {
+                run.diskFull(failure);
+            }
+            run.synced(attempt, failure == null);
         }
     }
 

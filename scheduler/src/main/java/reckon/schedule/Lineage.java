@@ -167,6 +167,7 @@ final class Lineage {
         placement.unqueue(task);
         task.urgent = false;
         lostChoices.remove(task);
+        task.excused += task.live.size();
         List.copyOf(task.live).forEach(other -> run.cancel(other, State.OVERTAKEN, "another attempt was first"));
         announce(task);
     }

@@ -173,7 +173,7 @@ final class Placement {
     }
 
     void assign(Task task, Member member) {
-        if (++task.attempts > MOST_ATTEMPTS) {
+        if (++task.attempts - task.excused > MOST_ATTEMPTS) {
             run.fail(Kind.TRANSIENT, "Gave up on " + task + " after " + MOST_ATTEMPTS + " attempts: " + lastNote(task));
             return;
         }

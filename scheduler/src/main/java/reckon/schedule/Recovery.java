@@ -40,20 +40,37 @@ final class Recovery {
         String cause = failure.cause();
         run.close(attempt, State.FAILED, cause);
         run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
-        OptionalLong pauseMillis = Retries.pauseMillis(failure.kind(), ++task.failures);
+        Kind kind = failure.kind();
+        if (!Retries.isOfTheMachine(kind) || task.unfit.contains(attempt.member)) {
+            task.failures++;
+        } else {
+            task.unfit.add(attempt.member);
+            // A task may fill any disk, and take long over it. So that is not tried on every worker of a large cluster.
+            task.excused += kind == Kind.UNREADABLE ? 1 : 0;
+        }
+        OptionalLong pauseMillis = Retries.pauseMillis(kind, task.failures);
         if (pauseMillis.isEmpty()) {
             String gaveUp = "Gave up on " + task + " after " + task.failures + " failures: ";
-            run.fail(failure.kind(), failure.kind() == Kind.TRANSIENT ? gaveUp + cause : cause);
-        } else if (failure.kind() == Kind.DISK_FULL) {
-            diskFull(attempt.member, cause);
-            retry(task, pauseMillis.getAsLong());
-        } else {
-            task.barred.add(attempt.member);
-            retry(task, pauseMillis.getAsLong());
-            if (run.exclusions.keepsFailing(attempt.member)) {
-                excludeUnlessLast(attempt.member, Reason.UNFIT, "its attempts keep failing");
-            }
+            run.fail(kind == Kind.UNREADABLE ? Kind.DATA : kind, kind == Kind.TRANSIENT ? gaveUp + cause : cause);
+            return;
         }
+        bar(task, attempt.member);
+        if (kind == Kind.DISK_FULL) {
+            diskFull(attempt.member, cause);
+        }
+        retry(task, pauseMillis.getAsLong());
+        if (kind != Kind.DISK_FULL && run.exclusions.keepsFailing(attempt.member)) {
+            excludeUnlessLast(attempt.member, Reason.UNFIT, "its attempts keep failing");
+        }
+    }
+
+    /** Workers of one machine share its disks and links, so another machine is tried before any of them. */
+    private void bar(Task task, Member member) {
+        String machine = member.info.machine();
+        boolean isAnotherLeft = run.members.all().stream()
+                .anyMatch(
+                        other -> !other.info.machine().equals(machine) && run.isUsable(other) && task.canRunOn(other));
+        task.barred.addAll(isAnotherLeft ? run.members.onMachine(machine) : List.of(member));
     }
 
     private void retry(Task task, long pauseMillis) {
@@ -137,7 +154,13 @@ final class Recovery {
 
     void lost(Member member, String cause) {
         List<Attempt> given = List.copyOf(run.share(member).live);
-        given.forEach(attempt -> run.close(attempt, State.LOST, cause));
+        for (Attempt attempt : given) {
+            run.close(attempt, State.LOST, cause);
+            // A worker that comes and goes must not use up the task's attempts.
+            if (++attempt.task.losses > 1) {
+                attempt.task.barred.add(member);
+            }
+        }
         withdraw(member, given, true);
     }
 

@@ -55,7 +55,14 @@ final class Task {
     double pullMillis;
 
     int attempts;
+    /** Those of its attempts that ended for no fault of its own, and cost little. */
+    int excused;
+
     int failures;
+    int losses;
+
+    /** Workers whose own disk or input has failed it. */
+    final List<Member> unfit = new ArrayList<>(0);
 
     Task(StageState stage, int index, @Nullable List<String> machines) {
         this.stage = stage;

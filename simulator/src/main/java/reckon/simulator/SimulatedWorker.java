@@ -155,6 +155,17 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         if (!input.isSound()) {
             return new ReckonException(Kind.TRANSIENT, "A block's checksum does not match");
         }
+        if (machine.lacksInput
+                && simulation
+                        .submissionOf(RunRequest.runIdOf(job.run()))
+                        .tasks
+                        .plan
+                        .stages()
+                        .get(job.stage())
+                        .source()
+                        .isPresent()) {
+            return new ReckonException(Kind.UNREADABLE, "The input is missing.");
+        }
         return machine.diskFull ? new ReckonException(Kind.DISK_FULL, NO_SPACE) : simulation.taskFailure.apply(job);
     }
 
@@ -211,7 +222,9 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     public void sync(String run, long attempt, List<Page> pages) {
         long bytes = pages.stream().mapToLong(Page::bytes).sum();
         long doneMicros = machine.disk.pass(bytes, events.micros()) + Events.micros(SYNC_SECONDS);
-        events.at(doneMicros, () -> handle(() -> core.synced(run, attempt, !machine.diskFull, events.millis())));
+        events.at(
+                doneMicros,
+                () -> handle(() -> core.synced(run, attempt, machine.diskFull ? NO_SPACE : null, events.millis())));
     }
 
     @Override

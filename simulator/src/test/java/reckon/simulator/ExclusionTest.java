@@ -23,7 +23,7 @@ class ExclusionTest {
     }
 
     /** Runs the night, and returns the addresses of the workers that were avoided without having been lost. */
-    private static Set<String> excluded(Scenario night) {
+    static Set<String> excluded(Scenario night) {
         Set<String> avoided = new TreeSet<>();
         Set<String> lost = new TreeSet<>();
         night.simulation.network.tap = (_, to, packet) -> {

@@ -44,8 +44,8 @@ final class RandomNight {
     }
 
     /**
-     * Throws if a promise is broken, if a key fails more than three times, if a run admitted after the faults fails, or
-     * if a key is not published soon.
+     * Throws if a promise is broken, if a run fails for a cause that the faults did not give it, if a key fails more than
+     * three times, if a run admitted after the faults fails, or if a key is not published soon.
      */
     RandomNight run() {
         simulation.resubmissions = 3;
@@ -67,8 +67,21 @@ final class RandomNight {
         if (!simulation.finish(300) || !submissions.stream().allMatch(Submission::isPublished)) {
             throw new BrokenPromise("Not published after the faults stopped: " + describe());
         }
+        if (!submissions.stream().flatMap(run -> run.failures.stream()).allMatch(this::isExcused)) {
+            throw new BrokenPromise("A run failed without need: " + describe());
+        }
         simulation.checkScratchIsCollected();
         return this;
+    }
+
+    /** Of the causes for which a run may fail, no fault here lasts long enough for any but these. */
+    private boolean isExcused(String failure) {
+        return failure.endsWith("after 5 failures: hiccup")
+                || (failure.contains("The disk of every worker is full")
+                        && simulation.machines.stream()
+                                .allMatch(machine -> machine.destroyed
+                                        || faults.fired.stream()
+                                                .anyMatch(fault -> fault.contains("fill " + machine.name + " "))));
     }
 
     String describe() {

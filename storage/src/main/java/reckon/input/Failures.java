@@ -27,13 +27,12 @@ final class Failures {
         try {
             return action.get();
         } catch (RuntimeException e) {
-            throw of(path, 1, e);
+            throw of(path, DATA, e);
         }
     }
 
-    /** @param copies on how many machines the file lies */
-    static RuntimeException of(String path, int copies, RuntimeException failure) {
-        ReckonException.Kind ofThisCopy = copies > 1 ? TRANSIENT : DATA;
+    /** @param ofThisCopy the kind of failure if the file is missing here, or forbidden */
+    static RuntimeException of(String path, ReckonException.Kind ofThisCopy, RuntimeException failure) {
         String cause = String.valueOf(failure.getMessage());
         return switch (failure) {
             case Changed _ -> new ReckonException(DATA, path + " has changed since the run began: " + cause + ".");

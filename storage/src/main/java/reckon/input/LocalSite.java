@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import reckon.plan.ReckonException;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
 public final class LocalSite implements InputSite, AutoCloseable {
@@ -86,7 +87,7 @@ public final class LocalSite implements InputSite, AutoCloseable {
         try {
             return request.spec().published() ? checks.entries(store, request.published()) : store.list(globs);
         } catch (UncheckedIOException e) {
-            throw Failures.of(globs + " under " + request.root(), 1, e);
+            throw Failures.of(globs + " under " + request.root(), ReckonException.Kind.DATA, e);
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
+import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Split;
 
@@ -124,7 +125,7 @@ final class SplitQueue implements AutoCloseable {
 
     private RuntimeException failure(int index, RuntimeException cause) {
         Source.PinnedFile file = source.files().get(splits.get(index).file());
-        return Failures.of(file.path(), file.holders().size(), cause);
+        return Failures.of(file.path(), ReckonException.Kind.UNREADABLE, cause);
     }
 
     /** An object that is only opened holds nothing. The last split goes first, or it would be given the others' room. */

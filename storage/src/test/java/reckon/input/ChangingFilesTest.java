@@ -3,6 +3,7 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
+import static reckon.plan.ReckonException.Kind.UNREADABLE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,11 +44,11 @@ class ChangingFilesTest extends InputFixture {
         assertFails(DATA, () -> input.scan(source), "a." + format + " has changed");
 
         Files.delete(file);
-        assertFails(DATA, () -> input.scan(source), "a." + format + " is missing");
+        assertFails(UNREADABLE, () -> input.scan(source), "a." + format + " is missing");
         Source.PinnedFile one = source.files().getFirst();
         one = new Source.PinnedFile(one.path(), one.bytes(), one.fingerprint(), 1, 1, List.of("m1", "m2"));
         Source copied = new Source(source.spec(), source.fields(), List.of(one), source.dialect());
-        assertFails(TRANSIENT, () -> input.scan(copied), "a." + format + " is missing");
+        assertFails(UNREADABLE, () -> input.scan(copied), "a." + format + " is missing");
     }
 
     @Test

@@ -10,11 +10,16 @@ public final class Retries {
 
     private Retries() {}
 
+    /** Such a failure says nothing of the task, the first time that it happens on a worker. */
+    public static boolean isOfTheMachine(Kind kind) {
+        return kind == Kind.DISK_FULL || kind == Kind.UNREADABLE;
+    }
+
     /**
      * The first retry is at once. Later ones wait four times as long each, since what failed twice is likely to be shared,
      * and to need time.
      *
-     * @param failures the task's, with this one
+     * @param failures those that count against the task, with this one
      * @return empty if the run fails
      */
     public static OptionalLong pauseMillis(Kind kind, int failures) {
@@ -24,7 +29,8 @@ public final class Retries {
         return switch (kind) {
             case USAGE, DATA, MEMORY -> OptionalLong.empty();
             case DISK_FULL -> OptionalLong.of(0);
-            case TRANSIENT -> OptionalLong.of(failures == 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
+            case TRANSIENT, UNREADABLE ->
+                OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
         };
     }
 }

@@ -1,0 +1,93 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.plan.Edge.Mode;
+import reckon.schedule.AttemptView;
+
+/** Known issues in which a fault costs more than a retry of the tasks that it hit. The real scheduler runs them. */
+class CostlyFaultsTest {
+    private static final ClusterModel EIGHT = ClusterModel.of(8, 1, 1).withTasks(1, 0, 0);
+
+    private static PlanBuilder exchange(Mode mode, int copies) {
+        var plan = new PlanBuilder();
+        plan.mode = mode;
+        plan.stage(24, 0.5, plan.hash(plan.scan(32, 0.5, 8, copies), 24, 100_000_000));
+        return plan;
+    }
+
+    @Test
+    void aRunOutlastsACutThatHidesAllCopiesOfAFile() {
+        Scenario night = new Scenario(EIGHT, exchange(Mode.KEEP, 1).build(), 1)
+                .at(0.1, s -> s.faults.isolate(List.of(s.machine(3)), 25))
+                .run();
+        assertThat(night.run.failures).allMatch(failure -> failure.contains("No machine with input file"));
+        ExpectedToFail.because(
+                "it fails after 15 s", () -> assertThat(night.run.failures).isEmpty());
+    }
+
+    @Test
+    void aRunWhoseTaskHangsWhereverItRunsEnds() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 1);
+        Scenario night = new Scenario(ClusterModel.of(2, 1, 1), plan.build(), 1);
+        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, 1e9, Faults.FOR_GOOD));
+        night.simulation.submit(night.plan, true);
+        boolean hasEnded = night.simulation.finish(3_600);
+        ExpectedToFail.because(
+                "without a deadline it waits", () -> assertThat(hasEnded).isTrue());
+    }
+
+    @Test
+    void aChoiceThatIsLostWithItsCopyCostsOnlyItsReaders() {
+        Scenario night = new Scenario(
+                        EIGHT, exchange(Mode.KEEP, 0).round(true, 0).build(), 1)
+                .whenFinished(
+                        1,
+                        1,
+                        (s, _) -> IntStream.range(0, 6)
+                                .forEach(machine -> s.faults.destroy(s.machine(machine), Faults.FOR_GOOD)))
+                .run();
+        assertThat(night.run.failures).isEmpty();
+        ExpectedToFail.because(
+                "the whole run starts again",
+                () -> assertThat(night.run.restarts).isZero());
+    }
+
+    @Test
+    void aLostMachineCostsOnlyItsOwnTasksOnAStreamedEdge() {
+        Scenario night = new Scenario(EIGHT, exchange(Mode.STREAM, 0).build(), 1)
+                .whenFinished(1, 1, (s, _) -> s.faults.kill(s.worker(2), Faults.FOR_GOOD, false))
+                .run();
+        assertThat(night.run.failures).isEmpty();
+        ExpectedToFail.because(
+                "all producers run again",
+                () -> assertThat(night.timeline())
+                        .filteredOn(attempt -> attempt.stage() == 0 && attempt.state() == AttemptView.State.REDONE)
+                        .hasSizeLessThanOrEqualTo(32 / 8));
+    }
+
+    @Test
+    void aMachineThatHasLostSomeLinksGetsNoSoundWorkerExcluded() {
+        var plan = new PlanBuilder();
+        int stage = plan.stage(8, 0.1);
+        for (int hop = 0; hop < 6; hop++) {
+            stage = plan.stage(128, 0.3, plan.broadcast(stage, 20_000_000));
+        }
+        Scenario night =
+                new Scenario(ClusterModel.of(64, 1, 1).withProcessors(1, Overheads.measured(1_000)), plan.build(), 1);
+        for (Machine other : night.share(6)) {
+            night.faults.cutOneWay(night.machine(63), other, Faults.FOR_GOOD);
+            night.faults.cutOneWay(other, night.machine(63), Faults.FOR_GOOD);
+        }
+        Set<String> excluded = ExclusionTest.excluded(night);
+        assertThat(night.run.failures).isEmpty();
+        ExpectedToFail.because(
+                "workers at the other ends sit out", () -> assertThat(excluded).isSubsetOf(night.worker(63).address));
+    }
+}
