@@ -8,6 +8,8 @@ Asking only whether the plan has a call was the first idea, and misses unread co
 `json_group_object`, do not count. A table that is stored but not published gets a check that reads it whenever its plan, or a view that it reads, has a call.
 A call that DuckDB has dropped from any other statement is refused.
 
+The first version read the formulas themselves, which folded `CASE WHEN getvariable('day') = '' THEN error(...) END` away and failed that check on its row.
+
 In a check that runs whole on one worker, any call outside a sorted part counts as needed.
 
 Cost: a check is bound twice. Tests: `ChecksTest`.

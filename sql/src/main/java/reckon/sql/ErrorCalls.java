@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import tools.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ final class ErrorCalls {
     private static final Pattern BUILT_IN =
             Pattern.compile("More than one row returned by a subquery|json_group_object key cannot be NULL");
 
+    private static final String MARKER = "reckon error";
+
     private final Map<Column, List<Expr>> sources = new HashMap<>();
     private final Deque<Expr> needed = new ArrayDeque<>();
 
@@ -38,7 +41,7 @@ final class ErrorCalls {
     static boolean anyIn(JsonNode plan) {
         return Nodes.all(plan).stream()
                 .anyMatch(node -> Nodes.function(node).equals("error")
-                        && !isBuiltIn(Nodes.text(Nodes.child(node, 0).path("value"), "value")));
+                        && !BUILT_IN.matcher(Nodes.text(Nodes.child(node, 0).path("value"), "value")).lookingAt());
     }
 
     /**
@@ -53,7 +56,9 @@ final class ErrorCalls {
         ColumnFactory columns = new ColumnFactory(0);
         Context context = new Context(columns, new Constants(session), new Clock(Instant.EPOCH), new Steps(columns));
         try {
-            Relation rows = new PlanReader(context, "check", name -> table(plan, name, columns)).read(plan);
+            JsonNode marked = plan.deepCopy();
+            mark(marked);
+            Relation rows = new PlanReader(context, "check", name -> table(plan, name, columns)).read(marked);
             ErrorCalls calls = new ErrorCalls();
             context.steps().assemble(new Step("check", Role.CHECK, rows.rel(), 0)).stream()
                     .flatMap(step -> step.body().operators())
@@ -84,6 +89,18 @@ final class ErrorCalls {
                 throw new Refusal("error(...) is an operand of " + Nodes.text(call, "function_name")
                         + ", which would be NULL and raise nothing; put the whole message inside its brackets");
             }
+        }
+    }
+
+    /** Replaces each formula that has a call by a marker, since reading it would drop a branch that no row can take. */
+    private static void mark(JsonNode node) {
+        String kind = Nodes.text(node, "expression_class");
+        if (kind.isEmpty() || kind.matches("BOUND_(AGGREGATE|WINDOW|UNNEST)")) {
+            node.forEach(ErrorCalls::mark);
+        } else if (anyIn(node)) {
+            ObjectNode cast = ((ObjectNode) node).retain("return_type", "alias").put("type", "OPERATOR_CAST");
+            ObjectNode text = cast.putArray("children").addObject().put("type", "VALUE_CONSTANT");
+            text.putObject("value").put("value", MARKER).putObject("type").put("id", "VARCHAR");
         }
     }
 
@@ -145,7 +162,7 @@ final class ErrorCalls {
 
     private boolean reachesError() {
         for (Expr value = needed.poll(); value != null; value = needed.poll()) {
-            if (isError(value)) {
+            if (value instanceof Expr.Literal literal && MARKER.equals(literal.text())) {
                 return true;
             }
             needed.addAll(
@@ -154,21 +171,5 @@ final class ErrorCalls {
                             : value.operands());
         }
         return false;
-    }
-
-    /** The body of a lambda is text. */
-    private static boolean isError(Expr value) {
-        return switch (value) {
-            case Expr.Call call
-            when call.function().equals("error") ->
-                !(call.arguments().getFirst() instanceof Expr.Literal message
-                        && isBuiltIn(String.valueOf(message.text())));
-            case Expr.Template template -> template.parts().stream().anyMatch(part -> part.contains("\"error\"("));
-            default -> false;
-        };
-    }
-
-    private static boolean isBuiltIn(String message) {
-        return BUILT_IN.matcher(message).lookingAt();
     }
 }

@@ -68,6 +68,10 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "SELECT CASE WHEN getvariable('day') = '' THEN error('no day') END",
+                "SELECT upper(if(getvariable('day') > '2', 'fine', error('no day'))), i FROM t",
+                "SELECT sum(if(i < 0, error('negative'), i)) OVER (), unnest([if(false, error('no'), 1)]) FROM t",
+                "FROM t a JOIN t b ON a.i = if(b.i < 0, error('negative'), b.i)",
                 "SELECT error('negative ') || i FROM t WHERE i < 0",
                 "FROM t WHERE CASE WHEN i < 0 THEN error('negative') ELSE true END",
                 "SELECT max(x) FROM (SELECT if(i < 0, error('negative'), i) AS x FROM t UNION ALL SELECT 1)",
