@@ -49,10 +49,7 @@ A macro repeats its arguments, so a guard's condition names a number once: `n - 
 to make a format, which is no constant inside the user's lambda. A typed overload also takes every `unnest` and casts it: one for DATE dropped a timestamp's time.
 It fails on an outer column in a lateral item too, so the guards have none. The price: `AT TIME ZONE` refuses a bare NULL and a TIMESTAMPTZ_NS, until they are cast.
 
-A text column that is compared with a number raises if the cast would round (`ComparedTexts`). A column has no position in the plan, so the SQL at the cast's
-position tells whether it was written. This guard and that of `1.23457E+17` do not reach `reckon reference`, nor the second a statement that runs whole.
-A text column that is compared with a DATE still loses its time of day. A text that arrives by a select alias, window, scalar subquery, `unnest` or
-grouping expression has no name to match, so its cast passes for a written one and still rounds.
+A text column that is compared with a number raises if the cast would round (`ComparedTexts`). How it tells such a cast from a written one is in [its own entry](bug-text-rounded-in-comparison.md).
 
 ## Cost
 

@@ -12,6 +12,10 @@ import reckon.plan.Type.Kind;
 
 /** Writes casts so that each text in the value is read to its end, as {@link WholeText} says, however deep it lies. */
 final class CastWriter {
+    /** What follows a text in a call of regexp_replace that spoils an id in a spreadsheet's notation. */
+    static final String LOST_DIGITS =
+            ", '^\\s*-?\\d\\.\\d{1,9}E\\+(1[1-9]|[2-9]\\d)', '(a spreadsheet has dropped its last digits) \\0')";
+
     private CastWriter() {}
 
     /** @param operand the SQL of the cast's input */
@@ -38,8 +42,7 @@ final class CastWriter {
 
     /** A spreadsheet makes 1.23457E+17 of a long id. A column is spared the pattern unless it has such an exponent. */
     private static String withAllDigits(String text, boolean isColumn) {
-        String guarded = "regexp_replace(" + text
-                + ", '^\\s*-?\\d\\.\\d{1,9}E\\+(1[1-9]|[2-9]\\d)', '(a spreadsheet has dropped its last digits) \\0')";
+        String guarded = "regexp_replace(" + text + LOST_DIGITS;
         return isColumn ? "CASE WHEN contains(%1$s, '+') THEN %2$s ELSE %1$s END".formatted(text, guarded) : guarded;
     }
 

@@ -1,33 +1,57 @@
 package reckon.sql;
 
 import java.util.List;
-import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A text that is compared with a number gets the number's type, so that 2.60 would equal 3. Such a cast must not round. */
+/**
+ * A text that is compared with a number or a date gets that type, so that 2.60 would equal 3, and noon its day. Such a cast
+ * must drop nothing. Only one that is written out may.
+ */
 final class ComparedTexts {
     private static final String MARK = "must not round";
 
-    private ComparedTexts() {}
+    private static final Pattern SEARCHES = Pattern.compile(
+            "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
 
-    /**
-     * Marks those casts in the plan.
-     *
-     * @param texts the SQL that the plan's positions can refer to: the query's and each macro's
-     */
-    static void mark(JsonNode plan, List<String> texts) {
+    private final Session session;
+    private final Context context;
+    private final ExplicitCasts explicit;
+
+    /** @param session binds the user's SQL */
+    ComparedTexts(Session session, Context context) {
+        this.session = session;
+        this.context = context;
+        this.explicit = new ExplicitCasts(session);
+    }
+
+    void define(Definition macro, String statement) {
+        explicit.define(macro, statement);
+    }
+
+    /** Marks those casts in the query's plan, and refuses the ones that DuckDB may have computed already. */
+    void guard(JsonNode plan, String query) {
+        JsonNode tree = session.syntaxTree(query, 0);
+        mark(plan, tree);
+        FoldedComparisons.in(session, tree, explicit.macros()).forEach(this::checkConstant);
+    }
+
+    /** {@link CutConstants} has the casts of a bare string. */
+    private void mark(JsonNode plan, JsonNode tree) {
+        Predicate<JsonNode> isWritten = explicit.in(tree);
         Nodes.all(plan).stream()
-                .flatMap(ComparedTexts::sides)
+                .flatMap(node -> sides(node).stream())
                 .filter(side -> Nodes.type(side).equals("OPERATOR_CAST")
-                        && Nodes.text(Types.declared(side), "id").matches(CutConstants.EXACT_TYPES)
+                        && Nodes.text(Types.declared(side), "id").matches("DATE|" + CutConstants.EXACT_TYPES)
                         && Nodes.text(Types.declared(Nodes.child(side, 0)), "id")
-                                .equals("VARCHAR")
-                        && !Nodes.type(Nodes.child(side, 0)).equals("VALUE_CONSTANT")
-                        && isImplicit(side, texts))
+                                .matches("VARCHAR|ENUM")
+                        && !CutConstants.isOfBareString(side)
+                        && !isWritten.test(side))
                 .forEach(cast -> ((ObjectNode) cast).put(MARK, true));
     }
 
@@ -35,41 +59,80 @@ final class ComparedTexts {
         return node.has(MARK);
     }
 
-    private static Stream<JsonNode> sides(JsonNode node) {
+    /** What the node compares, if anything. */
+    static List<JsonNode> sides(JsonNode node) {
         if (node.has("comparison")) {
-            return Stream.of(node.path("left"), node.path("right"));
+            return List.of(node.path("left"), node.path("right"));
         }
-        return Nodes.type(node).startsWith("COMPARE_") ? node.path("children").valueStream() : Stream.empty();
+        return Nodes.type(node).startsWith("COMPARE_") || searches(Nodes.function(node))
+                ? Nodes.list(node, "children")
+                : List.of();
     }
 
-    /** A cast that nobody wrote stands nowhere, or where its operand does. A column has lost its position, but not its name. */
-    private static boolean isImplicit(JsonNode cast, List<String> texts) {
-        JsonNode start = cast.path("query_location");
-        JsonNode operand = Nodes.child(cast, 0);
-        if (!start.canConvertToInt() || start.equals(operand.path("query_location"))) {
-            return !Nodes.flag(cast.path("function_data"), "try_cast");
-        }
-        String name = Nodes.text(operand, "alias").toLowerCase(Locale.ROOT);
-        int end = start.asInt() + cast.path("query_location_length").asInt(0);
-        return Nodes.type(operand).equals("BOUND_REF")
-                && !name.isEmpty()
-                && texts.stream()
-                        .map(text -> Session.before(text, end)
-                                .substring(Session.before(text, start.asInt()).length()))
-                        .map(written -> "." + written.replace("\"", "").toLowerCase(Locale.ROOT))
-                        .anyMatch(written -> written.endsWith("." + name));
+    static boolean searches(String function) {
+        return SEARCHES.matcher(function).matches();
     }
 
-    /** The text, with a prefix on which its cast fails if the type cannot hold all of it. */
-    static Expr guarded(Expr text, Type type) {
-        Expr kept = new Expr.Cast(new Expr.Cast(text, type, true), Type.VARCHAR, false);
-        Expr rounds = new Expr.Compare(
-                Expr.Comparison.NOT_EQUAL,
-                new Expr.Cast(text, Type.DOUBLE, true),
-                new Expr.Cast(kept, Type.DOUBLE, true));
-        Expr complaint = new Expr.Literal(
+    /** The marked casts of a plan that are not of a constant that fits. */
+    static Stream<JsonNode> unproven(JsonNode plan, Context context) {
+        return Nodes.all(plan).stream().filter(ComparedTexts::isMarked).filter(cast -> {
+            try {
+                return Nodes.all(cast).stream()
+                                .anyMatch(part -> Nodes.type(part).endsWith("_REF"))
+                        || !(context.reader(List.of()).read(cast) instanceof Expr.Literal);
+            } catch (Untranslatable _) {
+                return true;
+            }
+        });
+    }
+
+    private void checkConstant(String comparison) {
+        JsonNode plan;
+        try {
+            plan = session.plan(comparison, 0);
+        } catch (Refusal _) {
+            // It is a table macro's call, or stands in a CTE that is never bound.
+            return;
+        }
+        Nodes.all(plan).forEach(CutConstants::checkComparison);
+        mark(plan, session.syntaxTree(comparison, 0));
+        if (unproven(plan, context).findAny().isPresent()) {
+            throw new Refusal("a text in " + comparison.substring("SELECT ".length())
+                    + " is compared as a type which cannot hold all of it; cast it to the type that is meant");
+        }
+    }
+
+    /** The value, or if the type cannot hold all of it, a text on which its cast fails. */
+    static Expr guarded(Expr value, Type type) {
+        boolean isJson = !value.type().equals(Type.VARCHAR);
+        Expr text = isJson ? Expr.call("json_extract_string", Type.VARCHAR, value, literal("$")) : value;
+        Expr complaint = Expr.call(
+                "||",
                 Type.VARCHAR,
-                "(compared as " + type + ", which cannot hold all of it; cast it to the type that is meant) ");
-        return new Expr.Case(List.of(rounds), List.of(Expr.call("||", Type.VARCHAR, complaint, text)), text);
+                literal("(compared as " + type + ", which cannot hold all of it; cast it to the type that is meant) "),
+                text);
+        return new Expr.Case(
+                List.of(type.kind() == Type.Kind.DATE ? matches(text, CutConstants.TIME_OF_DAY) : rounds(text, type)),
+                List.of(isJson ? Expr.call("to_json", value.type(), complaint) : complaint),
+                value);
+    }
+
+    /** A DOUBLE reads exponents, and the pattern the digits that a DOUBLE has no room for. */
+    private static Expr rounds(Expr text, Type type) {
+        Expr kept = new Expr.Cast(new Expr.Cast(text, type, true), Type.VARCHAR, false);
+        return Expr.or(List.of(
+                new Expr.Compare(
+                        Expr.Comparison.NOT_EQUAL,
+                        new Expr.Cast(text, Type.DOUBLE, true),
+                        new Expr.Cast(kept, Type.DOUBLE, true)),
+                matches(text, "\\.\\d{" + type.scale() + "}\\d*[1-9]\\d*\\s*$")));
+    }
+
+    private static Expr matches(Expr text, String pattern) {
+        return Expr.call("regexp_matches", Type.BOOLEAN, text, literal(pattern));
+    }
+
+    private static Expr literal(String text) {
+        return new Expr.Literal(Type.VARCHAR, text);
     }
 }

@@ -93,6 +93,8 @@ public final class Databases {
             statements.add(Checks.ERROR);
             statements.add(WholeText.MACRO);
             statements.addAll(TimeGuards.MACROS);
+            statements.addAll(ReleasedFunctions.MACROS);
+            statements.add("SET GLOBAL max_expression_depth = " + Limits.DUCKDB_DEPTH);
             statements.add("SET GLOBAL TimeZone = " + Sql.literal(timeZone));
             // The default follows the machine's locale, so workers could disagree.
             statements.add("SET GLOBAL Calendar = 'gregorian'");

@@ -1,6 +1,5 @@
 package reckon.sql;
 
-import tools.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Finds the calls of {@code error} in a bound plan. */
 final class ErrorCalls {
@@ -41,7 +41,8 @@ final class ErrorCalls {
     static boolean anyIn(JsonNode plan) {
         return Nodes.all(plan).stream()
                 .anyMatch(node -> Nodes.function(node).equals("error")
-                        && !BUILT_IN.matcher(Nodes.text(Nodes.child(node, 0).path("value"), "value")).lookingAt());
+                        && !BUILT_IN.matcher(Nodes.text(Nodes.child(node, 0).path("value"), "value"))
+                                .lookingAt());
     }
 
     /**

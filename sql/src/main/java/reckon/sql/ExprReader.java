@@ -71,7 +71,7 @@ record ExprReader(
         return switch (type) {
             case "BOUND_REF" -> slots.apply(node.path("index").asInt(0), Types.of(node));
             case "VALUE_CONSTANT" -> context.constants().read(node.path("value"));
-            case "OPERATOR_CAST" -> cast(node);
+            case "OPERATOR_CAST" -> WindowDraws.restored(node).orElseGet(() -> cast(node));
             case "BOUND_FUNCTION" -> call(node);
             case "CONJUNCTION_AND" -> Expr.and(lazily().operands(node));
             case "CONJUNCTION_OR" -> Expr.or(lazily().operands(node));
@@ -103,7 +103,7 @@ record ExprReader(
     private Expr cast(JsonNode node) {
         Expr input = operand(node, 0);
         Type to = Types.of(node);
-        if (ComparedTexts.isMarked(node) && input.type().equals(Type.VARCHAR)) {
+        if (ComparedTexts.isMarked(node)) {
             input = ComparedTexts.guarded(input, to);
         }
         return input.type().equals(to)
@@ -122,11 +122,24 @@ record ExprReader(
     }
 
     private Expr choice(JsonNode node) {
-        List<JsonNode> checks = Nodes.list(node, "case_checks");
-        return new Expr.Case(
-                checks.stream().map(check -> read(check.path("when_expr"))).toList(),
-                checks.stream().map(check -> read(check.path("then_expr"))).toList(),
-                read(node.path("else_expr")));
+        List<Expr> conditions = new ArrayList<>();
+        List<Expr> results = new ArrayList<>();
+        JsonNode otherwise = node.path("else_expr");
+        for (JsonNode check : node.path("case_checks")) {
+            Expr condition = read(check.path("when_expr"));
+            // The macros of ReleasedFunctions choose by type, which is settled here.
+            if (condition.equals(Expr.Literal.TRUE)) {
+                otherwise = check.path("then_expr");
+                break;
+            }
+            if (!condition.equals(Expr.Literal.FALSE)) {
+                conditions.add(condition);
+                results.add(read(check.path("then_expr")));
+            }
+        }
+        return conditions.isEmpty()
+                ? read(otherwise)
+                : new Expr.Case(List.copyOf(conditions), List.copyOf(results), read(otherwise));
     }
 
     private Expr call(JsonNode node) {

@@ -105,7 +105,8 @@ record ExprWriter(int taskIndex) {
     private static String function(String name) {
         return KEYWORD_CALLS.contains(name)
                 ? name
-                : (TimeGuards.HIDDEN.contains(name) ? "system.main." : "") + Sql.identifier(name);
+                : (TimeGuards.HIDDEN.contains(name) || ReleasedFunctions.HIDDEN.contains(name) ? "system.main." : "")
+                        + Sql.identifier(name);
     }
 
     private String call(Expr.Call call) {

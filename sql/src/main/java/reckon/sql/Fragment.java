@@ -11,6 +11,10 @@ record Fragment(String file, List<Token> tokens) {
     /** Text to stand for the tokens from {@code first} to {@code last}, both included. */
     record Edit(int first, int last, String replacement) {}
 
+    static Fragment of(String text) {
+        return new Fragment(text, Lexer.tokens(text));
+    }
+
     /** Past either end, a token that matches nothing. */
     Token at(int index) {
         return index >= 0 && index < tokens.size() ? tokens.get(index) : END;

@@ -7,6 +7,10 @@ final class Limits {
     static final int BRACKET_DEPTH = 100;
     static final int EXPRESSION_DEPTH = 200;
     static final int OPERATOR_DEPTH = 200;
+    static final int CTES = 1_000;
+
+    /** DuckDB counts each CTE of a statement as a level of its expressions. */
+    static final int DUCKDB_DEPTH = CTES + EXPRESSION_DEPTH + BRACKET_DEPTH;
 
     /** Of DuckDB's description of a statement, which doubles with each macro or alias that uses the last one twice. */
     static final long PLAN_BYTES = 32L << 20;

@@ -41,17 +41,6 @@ final class Nodes {
                 + node.path("query_location_length").asInt(0);
     }
 
-    /** The SQL at the node's position, or nothing if it has none there. */
-    static String written(JsonNode node, String sql) {
-        JsonNode start = node.path("query_location");
-        if (!start.canConvertToInt()) {
-            return "";
-        }
-        int end = start.asInt() + node.path("query_location_length").asInt(0);
-        return Session.before(sql, end)
-                .substring(Session.before(sql, start.asInt()).length());
-    }
-
     /** Every object in the tree, parents first. */
     static List<JsonNode> all(JsonNode root) {
         List<JsonNode> objects = new ArrayList<>();

@@ -19,6 +19,9 @@ record OpaqueStatement(
     Relation wrap(Definition definition, List<Fragment.Edit> sources, JsonNode plan, String construct) {
         List<JsonNode> nodes = Nodes.all(plan);
         checkPlan(nodes, construct);
+        if (ComparedTexts.unproven(plan, context).findAny().isPresent()) {
+            throw cannotShare(construct, "a comparison of a text with a number or a date, without a cast");
+        }
         List<String> names = new ArrayList<>();
         List<Rel> inputs = new ArrayList<>();
         List<String> ordered = new ArrayList<>();
@@ -42,10 +45,11 @@ record OpaqueStatement(
                 .map(column -> context.columns().create(Nodes.text(column, "alias"), Types.of(column)))
                 .toList();
         Column position = context.columns().create("position", Type.BIGINT);
+        String written =
+                WrittenCasts.withAllDigits(strict, definition.select(selfContained(definition.body(), sources)));
         String sql = (ordered.isEmpty() ? "" : "WITH " + String.join(", ", ordered) + " ")
                 + "SELECT *, row_number() OVER () FROM ("
-                + WrittenCasts.guarded(
-                        plain, definition.select(selfContained(definition.body(), sources)), definition.line())
+                + WrittenCasts.guarded(plain, written, definition.line())
                 + ")";
         boolean makesChoice = nodes.stream()
                 .anyMatch(node -> Restrictions.CHOICES.contains(Nodes.function(node))
@@ -62,8 +66,8 @@ record OpaqueStatement(
         if (nodes.stream().anyMatch(ExprReader::isNextNumber)) {
             throw cannotShare(construct, "next_number");
         }
-        if (nodes.stream().anyMatch(ComparedTexts::isMarked)) {
-            throw cannotShare(construct, "a comparison of a text column with a number, without a cast");
+        if (nodes.stream().anyMatch(node -> WindowDraws.restored(node).isPresent())) {
+            throw cannotShare(construct, "a window that is ordered by a random value");
         }
         if (nodes.stream().anyMatch(OpaqueStatement::padsArrays)) {
             throw cannotShare(construct, "an outer join or a scalar subquery over an ARRAY of fixed size");

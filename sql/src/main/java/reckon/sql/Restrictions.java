@@ -163,7 +163,17 @@ final class Restrictions {
             return new Refusal("WITH ORDINALITY on a constant is not supported; select row_number() OVER () from it");
         }
         if (cause.startsWith("Max expression depth")) {
-            return tooDeep();
+            Fragment sql = Fragment.of(query);
+            long ctes = IntStream.range(0, sql.size())
+                    .filter(index -> sql.at(index).is("as") && sql.at(index + 1).is("("))
+                    .count();
+            return ctes > Limits.CTES
+                    ? new Refusal("the statement has more than " + Limits.CTES + " CTEs; make some of them views")
+                    : tooDeep();
+        }
+        if (cause.contains("expression type mismatch") && query.matches("(?is).*\\busing\\s+key\\b.*")) {
+            return new Refusal("USING KEY is not supported here; collect the rows with a plain recursive CTE,"
+                    + " and keep the last of each key with QUALIFY");
         }
         return cause.startsWith("Cannot access file")
                 ? new Refusal(

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
-import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
@@ -37,7 +36,7 @@ final class StatementBinder {
     private final Tables tables;
     private final Names names;
     private final HiddenCasts casts;
-    private final List<String> macros = new ArrayList<>();
+    private final ComparedTexts compared;
 
     /** The views that call {@code error}, themselves or through another view. */
     private final Set<String> raisingViews = new HashSet<>();
@@ -57,6 +56,7 @@ final class StatementBinder {
         this.tables = new Tables(session, context, sources);
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);
+        this.compared = new ComparedTexts(session, context);
         session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
@@ -88,7 +88,7 @@ final class StatementBinder {
         List<Fragment.Edit> sources = sources(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
             casts.createMacro(definition, body.text(sources));
-            macros.add(definition.createMacro(body.text(sources)));
+            compared.define(definition, definition.createMacro(body.text(sources)));
             return;
         }
         String query = body.text(sources);
@@ -174,9 +174,13 @@ final class StatementBinder {
             if (!guarded.equals(written)) {
                 plan = withNamesOf(plan, session.plan(guarded, definition.body().line()));
             }
-            ComparedTexts.mark(plan, Lists.join(List.of(guarded), macros));
+            compared.guard(plan, guarded);
             return plan;
         } catch (Refusal e) {
+            if (String.valueOf(e.getMessage()).contains(WindowDraws.REFUSAL)
+                    && !WindowDraws.hidden(query).equals(query)) {
+                return plan(definition, WindowDraws.hidden(query));
+            }
             throw Restrictions.explain(e, query);
         }
     }

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
@@ -40,6 +42,33 @@ final class WrittenCasts {
             formOf(cast.path("type_expr")).ifPresent(whole -> casts.guard(cast, whole));
         }
         return casts.before.isEmpty() ? query : casts.text();
+    }
+
+    /**
+     * The query with each explicit cast of a text to an exact number guarded, as {@link CastWriter} does.
+     *
+     * @param session has the query's tables
+     */
+    static String withAllDigits(Session session, String query) {
+        Set<String> ofTexts;
+        try {
+            ofTexts = Nodes.all(session.plan(query, 0)).stream()
+                    .filter(node -> Nodes.type(node).equals("OPERATOR_CAST")
+                            && Nodes.text(Types.declared(node), "id").matches(CutConstants.EXACT_TYPES)
+                            && isPlainText(Types.declared(Nodes.child(node, 0))))
+                    .map(Nodes::position)
+                    .collect(Collectors.toSet());
+        } catch (Refusal _) {
+            // It is refused with a better message when it is bound to run.
+            return query;
+        }
+        WrittenCasts casts = new WrittenCasts(query);
+        for (JsonNode cast : castsIn(session, query, 0)) {
+            if (ExplicitCasts.positionsOf(cast).stream().anyMatch(ofTexts::contains)) {
+                casts.wrapOperand(cast, " regexp_replace(", CastWriter.LOST_DIGITS);
+            }
+        }
+        return casts.text();
     }
 
     /**
@@ -81,6 +110,11 @@ final class WrittenCasts {
                     return (field.isEmpty() ? "" : Sql.identifier(field) + " ") + spelling(part, withTimes);
                 })
                 + ")";
+    }
+
+    private static boolean isPlainText(JsonNode type) {
+        return Nodes.text(type, "id").equals("VARCHAR")
+                && Nodes.text(type.path("type_info"), "alias").isEmpty();
     }
 
     private static List<JsonNode> castsIn(Session session, String query, int line) {

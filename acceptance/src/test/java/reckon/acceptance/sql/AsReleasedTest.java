@@ -1,0 +1,84 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.planner.InProcess;
+
+/** SQL that DuckDB 2.0 computes otherwise, or refuses, does what it did in 1.5.1. */
+class AsReleasedTest {
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("one", 1, "SELECT 68.525::DOUBLE AS x, TIMESTAMP '1970-01-01 00:00:01.9996' AS ts, 1999 AS ms");
+        engine.write("t", 2, "SELECT i, i % 2 AS k FROM range(200) rows(i)");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    private static List<String> rows(InProcess.Run run) {
+        return RunningCluster.rows("SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            round_even(x, 2)                              | 68.52
+            roundbankers(x * 0 + 71.475, 2)               | 71.48
+            round_even(68.525::DOUBLE, 2)                 | 68.52
+            round_even(x::DECIMAL(9, 3), 2)               | 68.52
+            round_even(unnest([x]), 2)                    | 68.52
+            epoch_ms(ts)                                  | 1999
+            epoch_ms(ts::TIMESTAMPTZ)                     | 1999
+            epoch_ms(ts - INTERVAL 2 SECONDS - INTERVAL 200 MICROSECONDS) | 0
+            epoch_ms(ts::TIME) + epoch_ms(ts::DATE)       | 1999
+            epoch_ms(ms)                                  | 1970-01-01 00:00:01.999
+            epoch_ms(1999)                                | 1970-01-01 00:00:01.999
+            """)
+    void aValueIsThatOfTheRelease(String value, String expected) {
+        for (String whole : List.of("", " LIMIT 100 PERCENT")) {
+            String sql = "CREATE TABLE result AS SELECT " + value + " AS v FROM 'one/*.parquet'" + whole;
+            assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "OVER (PARTITION BY k ORDER BY random()) AS place FROM 't/*.parquet'",
+                "OVER w AS place FROM 't/*.parquet' WINDOW w AS (PARTITION BY k ORDER BY uuid())"
+            })
+    void aWindowMayDrawLots(String window) {
+        String sql = "CREATE TABLE result AS SELECT count(DISTINCT (k, place)) = 200 AND corr(i, place) < 0.9"
+                + " FROM (SELECT *, rank() " + window + ")";
+        assertThat(rows(engine.run(sql, InProcess.OPTIONS.withRowsPerTask(50)))).containsExactly("true");
+    }
+
+    @Test
+    void aStatementMayHaveAThousandCtes() {
+        assertThat(rows(engine.run(ctes(1_000), InProcess.OPTIONS))).containsExactly("7");
+        assertThatThrownBy(() -> engine.plan(ctes(1_500), InProcess.OPTIONS)).hasMessageContaining("1000 CTEs");
+    }
+
+    private static String ctes(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> "c" + i + " AS (SELECT " + i + " AS a)")
+                .collect(Collectors.joining(", ", "CREATE TABLE result AS WITH ", " FROM c7"));
+    }
+}

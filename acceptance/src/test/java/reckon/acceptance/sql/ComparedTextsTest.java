@@ -1,0 +1,107 @@
+package reckon.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.planner.InProcess;
+
+/** A text that is compared with a number or a date fits exactly or fails, wherever the comparison stands. */
+class ComparedTextsTest {
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder);
+        engine.write("t", 1, """
+                SELECT 3 AS k, '2.60' AS cut, '3.0' AS whole, '1.23457E+17' AS id, DATE '2027-01-04' AS day, \
+                '2027-01-04 10:00' AS noon, '2027-01-04 00:00:00' AS midnight""");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    private static String pipeline(String query) {
+        return """
+                CREATE MACRO same(x) AS x;
+                CREATE MACRO is_three(x) AS x = 3;
+                CREATE MACRO rounded(x) AS (trim(x)::INTEGER);
+                CREATE MACRO also_rounded(x) AS rounded(x);
+                CREATE MACRO rounds_to_three(x) AS CAST(x AS INTEGER) = 3;
+                CREATE VIEW t AS FROM 't/*.parquet';
+                CREATE TABLE result AS\s""" + (query.startsWith("SELECT") ? query : "SELECT " + query + " AS v FROM t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cut AS u, u = 3",
+                "max(cut) OVER () = 3",
+                "(SELECT max(cut) FROM t) = 3",
+                "unnest([cut]) = 3",
+                "SELECT trim(cut) = 3 FROM t GROUP BY trim(cut)",
+                "SELECT cut || k::INTEGER = 3 FROM t GROUP BY cut || k::INTEGER",
+                "SELECT k FROM t GROUP BY k HAVING max(cut) = 3",
+                "cut::TEXT = 3",
+                "SELECT cut::INTEGER AS cut FROM t WHERE cut = 3",
+                "cut::TEXT AS u, u = 3",
+                "CAST(cut AS VARCHAR) IN (3, 4)",
+                "SELECT 1 FROM t a JOIN t b ON CAST(a.cut AS VARCHAR) = b.k",
+                "(SELECT count(*) FROM (SELECT t.cut AS k) a JOIN t b USING (k))",
+                "(json_object('a', cut) -> 'a') = 3",
+                "cut::JSON = 3",
+                "same(cut) = 3",
+                "is_three(cut)",
+                "list_filter([cut], x -> x = 3)",
+                "CASE cut WHEN 3 THEN 1 END",
+                "whole || '000000000000000001' = 3",
+                "'2.6' IN (SELECT k FROM t)",
+                "'2.6' IN [k]",
+                "list_position([k], '2.6')",
+                "k = '2.6'::TEXT",
+                "k = '2.' || '6'",
+                "k * CASE WHEN '2.6' = 3 THEN 2 ELSE 1 END",
+                "k * if('2.' || '6' IN (3, 4), 2, 1)",
+                "k * is_three('2.6')::INTEGER",
+                "day = noon",
+                "SELECT 1 FROM t a JOIN t b ON a.day = b.noon",
+                "day = getvariable('day') || ' 18:00'",
+                "'2027-01-04 18:00' IN (SELECT day FROM t)"
+            })
+    void aTextThatDoesNotFitFails(String query) {
+        assertThatThrownBy(() -> engine.run(pipeline(query), InProcess.OPTIONS))
+                .hasMessageContaining("cannot hold all");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "whole AS u, u = 3 AND max(whole) OVER () = 3 AND whole::TEXT = 3 AND whole::JSON = 3",
+                "day = midnight AND day = getvariable('day') || ' 00:00' AND day <= '2027-01-04 23:59:59'",
+                "cut::INTEGER AS u, u = 3 AND (cut) :: DECIMAL(3, 0) = 3 AND TRY_CAST(cut AS INTEGER) = 3",
+                "SELECT rounded(cut) AS u, u AS w, w = 3, list_filter([cut], x -> x::INTEGER = 3) FROM t WHERE u = 3",
+                "rounded(cut) = 3 AND also_rounded(cut) = 3 AND rounds_to_three(cut)",
+                "max(cut) OVER ()::INTEGER = 3 AND CAST((SELECT max(cut) FROM t) AS INTEGER) = 3",
+                "noon::DATE = day AND date(noon) = day AND day = DATE '2027-01-04 10:00' AND k = '2.6'::INTEGER",
+                "SELECT 1 FROM t a JOIN t b ON a.cut::INTEGER = b.k AND CAST(a.noon AS DATE) = b.day",
+                "noon::DATE IN (SELECT day FROM t) AND day IN (SELECT noon::DATE FROM t) AND cut::INTEGER IN [k]",
+                "k * CASE WHEN '3' = 3 AND getvariable('day') = DATE '2027-01-04' THEN 2 END",
+                "SELECT whole::BIGINT FROM t WHERE day = getvariable('day')[:8] || '04' LIMIT 100 PERCENT"
+            })
+    void oneThatFitsOrIsCastPasses(String query) {
+        engine.check(pipeline(query), InProcess.OPTIONS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id::BIGINT", "CAST(trim(id) AS DECIMAL(20, 0))", "[x::BIGINT FOR x IN [id]]"})
+    void anIdThatLostItsDigitsFailsInAStatementThatRunsWhole(String cast) {
+        String sql = pipeline("SELECT " + cast + " FROM t LIMIT 100 PERCENT");
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining("last digits");
+    }
+}

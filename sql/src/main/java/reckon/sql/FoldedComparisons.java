@@ -1,0 +1,50 @@
+package reckon.sql;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Finds comparisons of constants, such as {@code getvariable('tier') = 3}. Inside a function's argument DuckDB computes them
+ * as it binds, so that no plan shows the text that it rounded.
+ */
+final class FoldedComparisons {
+    private static final Set<String> COMPARING = Set.of("COMPARISON", "BETWEEN", "CASE");
+    private static final Set<String> NOT_CONSTANT = Set.of("COLUMN_REF", "STAR", "SUBQUERY", "WINDOW");
+
+    private FoldedComparisons() {}
+
+    /** A query for each of those in the syntax tree that has a string, and for each such call of a macro. */
+    static List<String> in(Session session, JsonNode tree, Set<String> macros) {
+        return Nodes.all(tree).stream()
+                .filter(node -> compares(node, macros) && isConstantWithString(node))
+                .flatMap(node -> alone(session, node))
+                .distinct()
+                .toList();
+    }
+
+    private static boolean compares(JsonNode node, Set<String> macros) {
+        String function = Nodes.text(node, "function_name");
+        return COMPARING.contains(Nodes.text(node, "class"))
+                || Nodes.type(node).startsWith("COMPARE_")
+                || function.equals("nullif")
+                || ComparedTexts.searches(function)
+                || macros.contains(function);
+    }
+
+    private static boolean isConstantWithString(JsonNode expression) {
+        List<JsonNode> parts = Nodes.all(expression);
+        return parts.stream().noneMatch(part -> NOT_CONSTANT.contains(Nodes.text(part, "class")))
+                && parts.stream().anyMatch(part -> Nodes.text(part, "kind").equals("STRING"));
+    }
+
+    private static Stream<String> alone(Session session, JsonNode expression) {
+        JsonNode tree = session.syntaxTree("SELECT 1", 0);
+        ((ObjectNode) tree.path("statements").path(0).path("node"))
+                .putArray("select_list")
+                .add(expression);
+        return Stream.ofNullable(session.evaluate("json_deserialize_sql(" + Sql.literal(tree.toString()) + ")"));
+    }
+}
