@@ -10,7 +10,9 @@ taken. The two long texts were names in a map: Jackson writes those at any lengt
 
 **Fix.** An error is made well-formed after the cut, and `Json` reads names and texts of any length. The logs of ledgers
 that have stopped are intact, so they open again. The leader also reads each entry back before it proposes it, so whatever
-else cannot be stored fails alone, and a snapshot that fails keeps the log.
+else cannot be stored fails alone, and a snapshot that fails keeps the log. The first fix left the same limit in the client's
+parser, which then took the leader's answer for none; both now come from one factory.
 
 **Test.** `ReplicaTest.errorThatIsCutInsideACharacterAndAVeryLongNameAreStored`,
-`ReplicatedLedgerTest.aCommandThatCannotBeStoredFailsAlone`.
+`ReplicatedLedgerTest.aCommandThatCannotBeStoredFailsAlone`, and `HostileTextsTest`, which fills every command at random and
+reads it back from the log, a snapshot, the logbook and a manifest.

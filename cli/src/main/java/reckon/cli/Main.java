@@ -136,7 +136,7 @@ public final class Main {
         };
     }
 
-    private static int report(int exitCode, @Nullable String error, boolean json) {
+    static int report(int exitCode, @Nullable String error, boolean json) {
         Printer.printError(String.valueOf(error));
         if (json) {
             Map<String, String> answer = new LinkedHashMap<>();

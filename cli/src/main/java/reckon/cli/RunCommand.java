@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
+import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -56,7 +60,19 @@ final class RunCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Instant due = deadline == null ? null : announce(deadline);
         PipelineRequest request = planning.request(key, due, again);
-        JsonNode run = cluster.with(ClusterOptions.PATIENCE, client -> follow(client, request));
+        return cluster.with(ClusterOptions.PATIENCE, client -> {
+            try {
+                return conclude(follow(client, request));
+            } catch (ReckonException e) {
+                if (e.kind() != ReckonException.Kind.TRANSIENT) {
+                    throw e;
+                }
+                return Main.report(Main.UNKNOWN, e.getMessage(), printer.json);
+            }
+        });
+    }
+
+    private int conclude(JsonNode run) {
         if (run.has("error")) {
             Printer.printError("run " + key + " failed: " + run.path("error").asString());
             if (printer.json) {
@@ -79,9 +95,26 @@ final class RunCommand implements Callable<Integer> {
     }
 
     static JsonNode follow(Client client, PipelineRequest request) {
+        AtomicBoolean admitted = new AtomicBoolean();
         try (ProgressDisplay progress = new ProgressDisplay()) {
-            return client.run(request, progress, progress);
+            return client.run(request, progress, run -> {
+                if (!admitted.getAndSet(true)) {
+                    noteOtherDeadline(request, run).ifPresent(System.err::println);
+                }
+                progress.accept(run);
+            });
         }
+    }
+
+    static Optional<String> noteOtherDeadline(PipelineRequest request, JsonNode run) {
+        String asked = request.deadline();
+        Optional<Instant> own = Optional.ofNullable(run.get("deadline")).map(text -> Instant.parse(text.asString()));
+        return asked == null || own.equals(Optional.of(Instant.parse(asked).truncatedTo(ChronoUnit.MILLIS)))
+                ? Optional.empty()
+                : Optional.of(
+                        "That deadline does not apply: the key's run was admitted earlier, with %s. To change it, cancel the run and submit it again."
+                                .formatted(own.map(instant -> "the deadline " + instant)
+                                        .orElse("none")));
     }
 
     static String describe(JsonNode run) {

@@ -131,6 +131,7 @@ public final class Client {
                     }
                     case 503 -> troubles.put(endpoint.address(), error);
                     case 400, 401, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
+                    case 409 -> throw new ReckonException(ReckonException.Kind.TRANSIENT, error);
                     default -> throw new ReckonException(ReckonException.Kind.DATA, error);
                 }
             } catch (SocketTimeoutException e) {

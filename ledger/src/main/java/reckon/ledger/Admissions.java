@@ -97,13 +97,22 @@ final class Admissions {
             return Optional.empty();
         }
         List<Run> line = book.published().lineFrom(key);
+        if (book.published().isVoid(key)) {
+            String wayOn = book.published()
+                    .replacementOf(key)
+                    .or(() -> line.stream().findFirst().map(Run::key))
+                    .map("Give --replaces '%s'."::formatted)
+                    .orElse("Submit the night without --replaces.");
+            return Optional.of(new Refused(
+                    Reason.NO_SUCH_RUN, "Run '%s' is void, so it cannot be replaced. %s".formatted(key, wayOn)));
+        }
         if (line.isEmpty()) {
             return Optional.of(new Refused(
                     Reason.NO_SUCH_RUN,
                     "No run is published under key '%s', so there is nothing to replace.".formatted(key)));
         }
         RunProfile replaced = line.getFirst().profile();
-        if (replaced.recorded() && Collections.disjoint(replaced.tables(), profile.tables())) {
+        if (replaced.recorded() && profile.recorded() && Collections.disjoint(replaced.tables(), profile.tables())) {
             return Optional.of(new Refused(
                     Reason.INVALID,
                     "Run '%s' has the tables %s, and this pipeline writes none of them, so it cannot replace that run. Check the key."

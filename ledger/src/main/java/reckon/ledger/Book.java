@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,14 +35,20 @@ final class Book implements LedgerView {
             List<Publication> unpublished,
             List<Refusal> refusals,
             SortedMap<String, Remake> remakes,
-            @Nullable WarehouseMark warehouse) {
+            @Nullable WarehouseMark warehouse,
+            List<Run> superseded,
+            List<TicketRecord> tickets) {
         Stored {
+            superseded = Objects.requireNonNullElse(superseded, List.of());
+            tickets = Objects.requireNonNullElse(tickets, List.of());
             remakes = Objects.requireNonNullElse(remakes, Collections.emptySortedMap());
             refusals = Objects.requireNonNullElse(refusals, List.of());
         }
     }
 
     private static final int REFUSALS_KEPT = 100;
+    private static final int SUPERSEDED_KEPT = 256;
+    private static final int TICKETS_KEPT = 1024;
 
     private final List<String> ledgerIds = new ArrayList<>();
     private final SortedMap<String, Long> series = new TreeMap<>();
@@ -51,6 +58,10 @@ final class Book implements LedgerView {
     private final Map<String, Publication> unpublished = new LinkedHashMap<>();
     private final List<Refusal> refusals = new ArrayList<>();
     private final SortedMap<String, Remake> remakes = new TreeMap<>();
+    /** The latest failed runs whose keys have run again, by id. */
+    private final SequencedMap<String, Run> superseded = new LinkedHashMap<>();
+
+    private final SequencedMap<String, TicketRecord> tickets = new LinkedHashMap<>();
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
@@ -87,6 +98,8 @@ final class Book implements LedgerView {
         refusals.addAll(stored.refusals());
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
+        stored.superseded().forEach(run -> superseded.put(run.id(), run));
+        stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
     }
 
     Stored stored() {
@@ -99,7 +112,9 @@ final class Book implements LedgerView {
                 unpublished(),
                 refusals(),
                 new TreeMap<>(remakes),
-                warehouse);
+                warehouse,
+                List.copyOf(superseded.values()),
+                List.copyOf(tickets.values()));
     }
 
     /** Begins a decision. */
@@ -157,6 +172,10 @@ final class Book implements LedgerView {
         make(new Change.TurnedAway(refusal));
     }
 
+    void note(TicketRecord ticket) {
+        make(new Change.Ticketed(ticket));
+    }
+
     /** A series never moves back. */
     void advanceSeries(String name, long last) {
         make(new Change.Advanced(name, last));
@@ -189,6 +208,7 @@ final class Book implements LedgerView {
                     refusals.removeFirst();
                 }
             }
+            case Change.Ticketed(TicketRecord ticket) -> keepLatest(tickets, ticket.ticket(), ticket, TICKETS_KEPT);
             case Change.Advanced advanced -> series.merge(advanced.series(), advanced.last(), Math::max);
         }
     }
@@ -196,13 +216,18 @@ final class Book implements LedgerView {
     private void store(Run run) {
         String earlier = idsByKey.put(run.key(), run.id());
         if (earlier != null && !earlier.equals(run.id())) {
-            runsById.remove(earlier);
+            Run former = Objects.requireNonNull(runsById.remove(earlier));
+            if (former.state() == Run.State.FAILED) {
+                keepLatest(superseded, earlier, former, SUPERSEDED_KEPT);
+            }
             executions.remove(earlier);
             unpublished.remove(earlier);
             remakes.remove(earlier);
         }
         Run before = runsById.put(run.id(), run);
-        if (run.state().isCommitted() || (before != null && before.state().isCommitted())) {
+        if (run.state().isCommitted()
+                || run.state() == Run.State.VOID
+                || (before != null && before.state().isCommitted())) {
             published = null;
         }
         if (!run.state().isUndecided() && run.state() != Run.State.COMMITTED) {
@@ -210,6 +235,27 @@ final class Book implements LedgerView {
             unpublished.remove(run.id());
             remakes.remove(run.id());
         }
+    }
+
+    private static <T> void keepLatest(SequencedMap<String, T> kept, String name, T value, int most) {
+        kept.putLast(name, value);
+        if (kept.size() > most) {
+            kept.pollFirstEntry();
+        }
+    }
+
+    Optional<TicketRecord> ticket(String ticket) {
+        return Optional.ofNullable(tickets.get(ticket));
+    }
+
+    @Override
+    public Optional<Reply> answerTo(String ticket, String key) {
+        return new Tickets(this).answerTo(ticket, key);
+    }
+
+    @Override
+    public Optional<Run> runEver(String runId) {
+        return runById(runId).or(() -> Optional.ofNullable(superseded.get(runId)));
     }
 
     @Override
@@ -265,14 +311,19 @@ final class Book implements LedgerView {
 
     @Override
     public Optional<String> obstacleOf(Run queued) {
-        return new Turns(this).obstacleOf(queued);
+        return new Turns(this).obstacleOf(queued).map(Turns.Obstacle::text);
+    }
+
+    @Override
+    public Optional<Run> runBefore(Run queued) {
+        return new Turns(this).obstacleOf(queued).map(Turns.Obstacle::run);
     }
 
     @Override
     public PublishedRuns published() {
         if (published == null) {
             published = new PublishedRuns(runsById.values().stream()
-                    .filter(run -> run.state().isCommitted())
+                    .filter(run -> run.state().isCommitted() || run.state() == Run.State.VOID)
                     .toList());
         }
         return published;

@@ -36,6 +36,8 @@ sealed interface Change {
 
     record TurnedAway(Refusal refusal) implements Change {}
 
+    record Ticketed(TicketRecord ticket) implements Change {}
+
     /** A series never moves back. */
     record Advanced(String series, long last) implements Change {}
 }

@@ -67,11 +67,26 @@ public sealed interface Command {
         }
     }
 
+    /**
+     * An admission that its client may repeat. Answered like that, unless the submission has ended.
+     *
+     * @param ticket names the submission
+     */
+    record Submit(String ticket, Admit admit) implements Command {}
+
     /** Gives a queued run a plan for what {@code published/} shows now. Answered by {@link Reply.Changed}. */
     record Replan(String runId, long term, Admit admit) implements Step {}
 
-    /** Records a submission that was turned away: also as a failed run, if its key is free. */
-    record Refuse(Refusal refusal) implements Command {}
+    /**
+     * Records a submission that was turned away: also as a failed run, if its key is free.
+     *
+     * @param mistake whether it was the user's
+     */
+    record Refuse(Refusal refusal, @Nullable String ticket, boolean mistake) implements Command {
+        public Refuse(Refusal refusal) {
+            this(refusal, null, false);
+        }
+    }
 
     /**
      * One round. Answered by {@link Reply.Verdicts}.
@@ -117,8 +132,19 @@ public sealed interface Command {
     /** Ends a run that is not committed. Answered by {@link Reply.Changed}. */
     record Fail(String runId, long term, String error, String summary) implements Step {}
 
-    /** A user's wish to end a run that is not committed. Answered by {@link Reply.Changed}. */
-    record Cancel(String key) implements Command {}
+    /** Ends a queued run as refused, for what its first plan would have been refused for. */
+    record TurnAway(String runId, long term, String error) implements Step {}
+
+    /**
+     * A user's wish to end a run that is not committed. Answered by {@link Reply.Changed}.
+     *
+     * @param tickets of the key's submissions that are still being planned
+     */
+    record Cancel(String key, List<String> tickets) implements Command {
+        public Cancel(String key) {
+            this(key, List.of());
+        }
+    }
 
     /**
      * Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}.

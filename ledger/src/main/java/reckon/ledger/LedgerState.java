@@ -20,6 +20,7 @@ public final class LedgerState {
 
     private final Book book;
     private final Turns turns;
+    private final Tickets tickets;
     private final Admissions admissions;
     private final RunSteps steps;
     private final Retirements retirements;
@@ -32,6 +33,7 @@ public final class LedgerState {
     LedgerState(Book book) {
         this.book = book;
         turns = new Turns(book);
+        tickets = new Tickets(book);
         admissions = new Admissions(book, turns);
         unpublished = new Unpublished(book);
         steps = new RunSteps(book, admissions, unpublished);
@@ -56,9 +58,10 @@ public final class LedgerState {
         book.advanceTo(index);
         Reply reply = switch (command) {
             case Command.Admit admit -> admissions.admit(admit, entries);
-            case Command.Refuse refuse -> admissions.refuse(refuse.refusal(), entries);
+            case Command.Submit submit -> tickets.submit(submit, admissions, entries);
+            case Command.Refuse refuse -> refuse(refuse, entries);
             case Command.Step step -> steps.apply(step, term, entries);
-            case Command.Cancel cancel -> cancel(cancel.key());
+            case Command.Cancel cancel -> cancel(cancel.key(), cancel.tickets());
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark());
             case Command.Bind bind -> bind(bind);
@@ -73,7 +76,16 @@ public final class LedgerState {
         return reply;
     }
 
-    private Reply cancel(String key) {
+    private Reply refuse(Command.Refuse refuse, int entries) {
+        String ticket = refuse.ticket();
+        if (ticket != null) {
+            tickets.end(ticket, refuse.refusal().error(), refuse.mistake());
+        }
+        return admissions.refuse(refuse.refusal(), entries);
+    }
+
+    private Reply cancel(String key, List<String> beingPlanned) {
+        beingPlanned.forEach(ticket -> tickets.end(ticket, CANCELLED, false));
         return book.run(key)
                 .map(run -> steps.fail(run.plus(0, run.state().isUndecided() ? 1 : 0), CANCELLED, ""))
                 .orElseGet(() -> new Refused(Reason.NO_SUCH_RUN, "There is no run with key '" + key + "'"));

@@ -31,6 +31,12 @@ public interface LedgerView {
 
     Optional<Run> runById(String runId);
 
+    /** Also one of the latest failed runs whose keys have run again. */
+    Optional<Run> runEver(String runId);
+
+    /** What a repeated {@link Command.Submit} is told, if its request need not be looked at again. */
+    Optional<Reply> answerTo(String ticket, String key);
+
     /** The latest run of every key, oldest first. */
     List<Run> runs();
 
@@ -39,6 +45,9 @@ public interface LedgerView {
 
     /** What a queued run waits for. Empty if its turn has come, and it only lacks a plan for what is published now. */
     Optional<String> obstacleOf(Run queued);
+
+    /** The run that {@link #obstacleOf} names. */
+    Optional<Run> runBefore(Run queued);
 
     /** The committed runs, as {@code published/} shows them once all are visible. */
     PublishedRuns published();

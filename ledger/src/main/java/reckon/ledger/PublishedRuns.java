@@ -16,17 +16,31 @@ import reckon.plan.RunProfile;
 /** What {@code published/} shows at one moment. It never changes. */
 public final class PublishedRuns {
     private final Map<String, Run> byKey = new LinkedHashMap<>();
+    /** They show nothing, but a run that replaces one of them also replaces what that was to. */
+    private final Map<String, Run> voidByKey = new HashMap<>();
+
     private final Map<String, String> replacements = new HashMap<>();
 
-    /** @param committed oldest first */
-    public PublishedRuns(List<Run> committed) {
-        for (Run run : committed) {
-            byKey.put(run.key(), run);
+    /** @param runs the committed and void ones, oldest first */
+    public PublishedRuns(List<Run> runs) {
+        runs.forEach(run -> (run.state() == Run.State.VOID ? voidByKey : byKey).put(run.key(), run));
+        for (Run run : byKey.values()) {
             String replaced = run.profile().replaces();
-            if (replaced != null) {
-                replacements.put(replaced, run.key());
+            while (replaced != null && !run.key().equals(replacements.put(replaced, run.key()))) {
+                Run link = voidByKey.get(replaced);
+                replaced = link == null ? null : link.profile().replaces();
             }
         }
+    }
+
+    /** As if the others were not committed yet. */
+    public PublishedRuns only(Predicate<Run> wanted) {
+        return new PublishedRuns(Stream.concat(byKey.values().stream().filter(wanted), voidByKey.values().stream())
+                .toList());
+    }
+
+    boolean isVoid(String key) {
+        return voidByKey.containsKey(key);
     }
 
     /** Oldest first, with those that are replaced or retired. */
@@ -41,13 +55,23 @@ public final class PublishedRuns {
 
     /** The run of a key that is being replaced, then the one which that replaced, and so on. */
     public List<Run> lineFrom(@Nullable String key) {
+        return linksFrom(key).stream()
+                .filter(run -> run.state() != Run.State.VOID)
+                .toList();
+    }
+
+    private List<Run> linksFrom(@Nullable String key) {
         List<Run> line = new ArrayList<>();
-        for (Run run = byKey.get(key);
+        for (Run run = linkOf(key);
                 run != null && !line.contains(run);
-                run = byKey.get(run.profile().replaces())) {
+                run = linkOf(run.profile().replaces())) {
             line.add(run);
         }
         return line;
+    }
+
+    private @Nullable Run linkOf(@Nullable String key) {
+        return byKey.getOrDefault(key, voidByKey.get(key));
     }
 
     /**
@@ -68,7 +92,7 @@ public final class PublishedRuns {
 
     /** The keys under which a path finds a run while that is neither replaced nor retired. */
     public List<String> keysOf(String key, @Nullable String replaces, PublishedPath path) {
-        Stream<String> inherited = lineFrom(replaces).stream().map(Run::key).filter(Predicate.not(path::names));
+        Stream<String> inherited = linksFrom(replaces).stream().map(Run::key).filter(Predicate.not(path::names));
         return Stream.concat(Stream.of(key), inherited).filter(path::matchesKey).toList();
     }
 

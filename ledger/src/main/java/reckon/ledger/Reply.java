@@ -68,6 +68,8 @@ public sealed interface Reply {
         /** Pipelines read the run's tables. */
         STILL_READ,
         TOO_MANY_RUNS,
+        /** The submission has failed before, or was cancelled. */
+        ENDED,
         NO_SUCH_RUN,
         /** The run is queued or has ended. */
         WRONG_STATE,

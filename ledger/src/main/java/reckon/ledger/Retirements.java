@@ -40,6 +40,14 @@ final class Retirements {
 
     private Optional<String> useOf(Run run) {
         PublishedRuns published = book.published();
+        Optional<Run> mayBeVoid = published
+                .replacementOf(run.key())
+                .flatMap(book::run)
+                .filter(replacement -> replacement.state() == Run.State.COMMITTED);
+        if (mayBeVoid.isPresent()) {
+            return Optional.of("Its replacement '%s' is not visible yet"
+                    .formatted(mayBeVoid.get().key()));
+        }
         return book.runs().reversed().stream()
                 .filter(reader -> reader.state() != Run.State.FAILED)
                 .flatMap(reader -> reader.profile().paths().stream()

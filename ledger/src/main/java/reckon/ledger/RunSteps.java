@@ -44,6 +44,7 @@ final class RunSteps {
         return switch (step) {
             case Command.Fail fail when isRemaking(run) -> unpublished.failRemake(run, fail.error());
             case Command.Fail fail -> fail(run, fail.error(), fail.summary());
+            case Command.TurnAway away -> turnAway(run, away.error(), "");
             case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution());
@@ -61,6 +62,16 @@ final class RunSteps {
             return new Reply.Changed(run);
         }
         return new Reply.Changed(book.put(run.in(State.FAILED, Run.Result.failure(error, summary))));
+    }
+
+    private Reply turnAway(Run run, String error, String summary) {
+        if (run.state().isUndecided()) {
+            book.note(new Refusal(
+                    run.key(),
+                    run.admittedAtMillis(),
+                    Run.Result.failure(error, "").error()));
+        }
+        return fail(run, error, summary);
     }
 
     private Reply agree(Run run, Command.Agree agree) {
@@ -115,8 +126,7 @@ final class RunSteps {
         Night night = publish.night();
         Optional<Refused> twin = admissions.unlessFirstBill(night == null ? run : run.billing(night), drawn.keySet());
         if (twin.isPresent()) {
-            book.note(new Refusal(run.key(), run.admittedAtMillis(), twin.get().message()));
-            fail(run, twin.get().message(), publish.summary());
+            turnAway(run, twin.get().message(), publish.summary());
             return twin.get();
         }
         return commit(

@@ -12,6 +12,12 @@ import reckon.plan.PublishedPath;
  * after another.
  */
 final class Turns {
+    record Obstacle(Run run, String why) {
+        String text() {
+            return "run '" + run.key() + "', " + why;
+        }
+    }
+
     private final Book book;
 
     Turns(Book book) {
@@ -32,19 +38,19 @@ final class Turns {
     }
 
     /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
-    Optional<String> obstacleOf(Run run) {
+    Optional<Obstacle> obstacleOf(Run run) {
         List<PublishedPath> paths = run.profile().paths();
         for (Run earlier : before(run)) {
             if (run.drawsNumbers() && earlier.drawsNumbers() && earlier.state().isUndecided()) {
-                return Optional.of("run '" + earlier.key() + "', which is numbering");
+                return Optional.of(new Obstacle(earlier, "which is numbering"));
             }
             if (!paths.isEmpty() && book.published().wouldChange(earlier, paths)) {
-                return Optional.of("run '" + earlier.key() + "', whose tables it reads");
+                return Optional.of(new Obstacle(earlier, "whose tables it reads"));
             }
             // Once a reader has started, its files are pinned and no writer needs to wait for it.
             if (earlier.state() == State.QUEUED
                     && book.published().wouldChange(run, earlier.profile().paths())) {
-                return Optional.of("run '" + earlier.key() + "', which reads its tables and goes first");
+                return Optional.of(new Obstacle(earlier, "which reads its tables and goes first"));
             }
         }
         return Optional.empty();

@@ -38,9 +38,7 @@ final class Scripted {
 
     /** As planned by a leader that sees the runs which are visible now. */
     Command.Admit admission(String key, String digest, boolean drawsNumbers, RunProfile profile) {
-        PublishedRuns visible = new PublishedRuns(view().published().all().stream()
-                .filter(run -> run.state() == Run.State.PUBLISHED)
-                .toList());
+        PublishedRuns visible = view().published().only(run -> run.state() == Run.State.PUBLISHED);
         return new Command.Admit(
                 key, digest, drawsNumbers, false, index, 0, new byte[0], profile, visible.seenBy(profile));
     }

@@ -1,6 +1,7 @@
 package reckon.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.ledger.Scripted.replaces;
 import static reckon.ledger.Scripted.writes;
 
 import java.util.List;
@@ -8,6 +9,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
@@ -74,6 +77,40 @@ class UnpublishedTest {
             assertThat(one.apply(one.admission("again", "night", true, writes("bills"))))
                     .isInstanceOf(Reply.Admitted.class);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void voidRunStaysALinkBetweenWhatItReplacedAndWhatReplacesIt(boolean isRebuilt) {
+        Scripted own = new Scripted("id");
+        own.publish("night-1", writes("bills"));
+        own.admit("lost", replaces("night-1", "bills"));
+        own.commit("lost");
+        own.assertRefused(new Command.Retire("night-1", false), "'lost' is not visible yet");
+        own.receipts.add(own.view().unpublished().getFirst().receipt().with(Retention.VOID));
+        own.publish("fix", replaces("lost", "bills"));
+        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2)));
+        Scripted one = isRebuilt ? new Scripted("rebuilt") : own;
+        one.apply(new Command.CatchUp(own.receipts));
+
+        assertThat(one.shown("*/bills/*.parquet")).containsExactly("fix");
+        assertThat(one.shown("night-*/bills/*.parquet")).containsExactly("fix");
+        assertThat(one.shown("los*/bills/*.parquet")).containsExactly("fix");
+        assertThat(one.view().published().replacementOf("night-1")).contains("fix");
+        one.assertRefused(one.admission("more", "more", false, replaces("night-1", "bills")), "--replaces 'fix'");
+        one.assertRefused(one.admission("more", "more", false, replaces("lost", "bills")), "--replaces 'fix'");
+    }
+
+    @Test
+    void replacementOfAVoidRunIsSentToWhatThatWasToReplace() {
+        Scripted own = new Scripted("id");
+        own.publish("night-1", writes("bills"));
+        own.admit("lost", replaces("night-1", "bills"));
+        own.commit("lost");
+        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2)));
+        assertThat(own.shown("*/bills/*.parquet")).containsExactly("night-1");
+        own.assertRefused(own.admission("fix", "fix", false, replaces("lost", "bills")), "--replaces 'night-1'");
+        own.publish("fix", replaces("night-1", "bills"));
     }
 
     @Test

@@ -150,6 +150,8 @@ public final class ApiServer implements AutoCloseable {
                 exchange.getResponseHeaders().set("Location", scheme + e.leader() + exchange.getRequestURI());
             }
             return new Reply(e.leader() == null ? 503 : 307, new Refusal(String.valueOf(e.getMessage()), e.leader()));
+        } catch (RunStandsException e) {
+            return refuse(409, String.valueOf(e.getMessage()));
         } catch (ReckonException e) {
             return refuse(e.kind() == ReckonException.Kind.USAGE ? 400 : 422, e.getMessage());
         } catch (RuntimeException e) {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import reckon.net.Sha256;
+import reckon.plan.ReckonException;
 
 /**
  * Lets a POST outlast its request. So a client can ask for an answer within a moment, and tell a leader that is busy
@@ -31,6 +32,8 @@ final class PendingPosts {
     private final Semaphore largeWork = new Semaphore(Request.MOST_LARGE);
 
     private final Map<Key, CompletableFuture<Optional<?>>> pending = new ConcurrentHashMap<>();
+
+    private final Map<Key, CompletableFuture<Optional<?>>> sent = new ConcurrentHashMap<>();
 
     private final Executor threads;
 
@@ -60,21 +63,28 @@ final class PendingPosts {
         }
         try {
             Optional<?> result = answer.get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            pending.remove(key, answer);
+            fetched(key, answer, request.query().containsKey("ticket"));
             return result;
         } catch (ExecutionException e) {
-            pending.remove(key, answer);
+            fetched(key, answer, request.query().containsKey("ticket") && e.getCause() instanceof ReckonException);
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
         }
     }
 
+    /** An answer that was sent may not arrive, so a final one stays with its ticket, without taking a place. */
+    private void fetched(Key key, CompletableFuture<Optional<?>> answer, boolean keep) {
+        if (keep) {
+            sent.put(key, answer);
+        }
+        pending.remove(key, answer);
+    }
+
     /** Null if the request is large, and must wait for another such to end. */
     private @Nullable CompletableFuture<Optional<?>> joinOrStart(Key key, Request request) {
-        return pending.compute(
-                key,
-                (_, known) -> known == null || (known.isDone() && key.ticket().equals(NO_TICKET))
-                        ? start(key, request)
-                        : known);
+        return pending.compute(key, (_, underWay) -> {
+            CompletableFuture<Optional<?>> known = underWay == null ? sent.get(key) : underWay;
+            return known == null || (known.isDone() && key.ticket().equals(NO_TICKET)) ? start(key, request) : known;
+        });
     }
 
     /** A place is taken until the work has ended and its answer is fetched or forgotten. */
@@ -97,7 +107,10 @@ final class PendingPosts {
                 threads);
         long keptMillis = key.ticket().equals(NO_TICKET) ? 0 : ANSWER_KEPT.toMillis();
         Executor later = CompletableFuture.delayedExecutor(keptMillis, TimeUnit.MILLISECONDS);
-        var _ = answer.whenComplete((_, _) -> later.execute(() -> pending.remove(key, answer)));
+        var _ = answer.whenComplete((_, _) -> later.execute(() -> {
+            pending.remove(key, answer);
+            sent.remove(key, answer);
+        }));
         return answer;
     }
 }

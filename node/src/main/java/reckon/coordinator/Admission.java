@@ -1,20 +1,27 @@
 package reckon.coordinator;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.PipelineRequest;
+import reckon.api.RunStandsException;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.input.Parallel;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
+import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
@@ -22,7 +29,6 @@ import reckon.ledger.Run;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.plan.StagePlan;
 import reckon.plan.night.Night;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -35,7 +41,8 @@ final class Admission {
     private final SchedulerHost scheduler;
     private final Queue<Ticket> tickets = new ConcurrentLinkedQueue<>();
 
-    private record Prepared(Command.Admit admit, Repeats repeats) {}
+    /** @param repeats null if it is {@link Unplanned} */
+    private record Prepared(Command.Admit admit, @Nullable Repeats repeats) {}
 
     Admission(Services services, Publisher publisher, SchedulerHost scheduler) {
         this.services = services;
@@ -43,13 +50,23 @@ final class Admission {
         this.scheduler = scheduler;
     }
 
-    Run admit(PipelineRequest request) {
+    /** @param ticket equal for the repeats of one submission */
+    Run admit(PipelineRequest request, String ticket) {
         String key = Submission.keyOf(request);
+        Optional<Reply> known = services.majority().read(view -> view.answerTo(ticket, key));
+        if (known.isPresent()) {
+            return admitted(known.get()).run();
+        }
         Instant now = Instant.now();
         try {
-            return admit(new Ticket(Submission.of(request, now)));
+            Ticket own = new Ticket(ticket, Submission.of(request, now));
+            return attachUnplanned(own).orElseGet(() -> admit(own));
         } catch (ReckonException e) {
-            services.majority().apply(new Command.Refuse(new Refusal(key, now.toEpochMilli(), e.getMessage())));
+            services.majority()
+                    .apply(new Command.Refuse(
+                            new Refusal(key, now.toEpochMilli(), e.getMessage()),
+                            ticket,
+                            e.kind() == ReckonException.Kind.USAGE));
             throw e;
         }
     }
@@ -59,35 +76,80 @@ final class Admission {
         return List.copyOf(tickets);
     }
 
-    /** Ends the key's submissions that have not reached the ledger, and returns the first. */
-    Optional<Submission> cancel(String key) {
+    /** Ends the key's submissions that have not reached the ledger, and returns them. */
+    List<Ticket> cancel(String key) {
         List<Ticket> own = tickets.stream()
                 .filter(ticket -> ticket.submission.key().equals(key))
                 .toList();
         own.forEach(Ticket::cancel);
-        return own.stream().map(ticket -> ticket.submission).findFirst();
+        return own;
     }
 
     private Run admit(Ticket ticket) {
         String key = ticket.submission.key();
         tickets.add(ticket);
         try {
-            ticket.laps.time("warehouse", publisher::requireInStep);
-            Prepared prepared = prepareBesideCheck(ticket);
+            Prepared prepared = sparingItsRun(ticket, () -> {
+                ticket.laps.time("warehouse", publisher::requireInStep);
+                return prepareBesideCheck(ticket);
+            });
             Command.Admit admit = prepared.admit();
-            Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket.laps))
-                    .or(() -> committedRun(key).map(_ -> record(admit, ticket.laps)))
+            Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket))
+                    .or(() -> committedRun(key).map(_ -> record(admit, ticket)))
                     .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, LedgerState.CANCELLED));
             tickets.remove(ticket);
             PublishedView.requireWhole(services, admitted.run());
-            return admitted.attached()
-                    ? ticket.laps.time(
-                            "comparing",
-                            () -> prepared.repeats().attach(admitted.run(), admit.digest(), publisher::isClosed))
+            Repeats repeats = prepared.repeats();
+            return admitted.attached() && repeats != null
+                    ? sparingItsRun(
+                            ticket,
+                            () -> ticket.laps.time(
+                                    "comparing",
+                                    () -> repeats.attach(admitted.run(), admit.digest(), publisher::isClosed)))
                     : admitted.run();
         } finally {
             tickets.remove(ticket);
             LOG.info("Admission of {} took {}", key, ticket.laps);
+        }
+    }
+
+    /** Empty unless the key's run has no plan yet, and so no input that a repeat could differ in. */
+    private Optional<Run> attachUnplanned(Ticket ticket) {
+        Supplier<Optional<Run>> unplanned = () -> services.majority()
+                .read(view -> view.run(ticket.submission.key()))
+                .filter(Unplanned::is);
+        try {
+            return unplanned
+                    .get()
+                    .map(run -> record(
+                                    Unplanned.command(
+                                            ticket.submission, run.profile().reads()),
+                                    ticket)
+                            .run());
+        } catch (ReckonException e) {
+            if (unplanned.get().isPresent()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** What keeps a repeat from being compared with its key's run is no failure of that run. */
+    private <T> T sparingItsRun(Ticket ticket, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (ReckonException e) {
+            Run run = services.majority()
+                    .read(view -> view.unfailedRun(ticket.submission.key()))
+                    .filter(found -> found.state() != Run.State.VOID)
+                    .orElse(null);
+            if (run == null || e.kind() == ReckonException.Kind.USAGE || ticket.isCancelled()) {
+                throw e;
+            }
+            throw new RunStandsException(
+                    "Key '%s' has a run, which is %s. This request cannot be compared with it now: %s"
+                            .formatted(run.key(), run.state().name().toLowerCase(Locale.ROOT), e.getMessage()),
+                    e);
         }
     }
 
@@ -105,7 +167,7 @@ final class Admission {
                     .isPresent()) {
                 throw Majority.asMistake(Reply.Refused.retired(key));
             }
-            return PlanningThread.call(() -> prepare(ticket, null), () -> {
+            return PlanningThread.call(() -> prepare(ticket, null, true), () -> {
                 if (place.isDone()) {
                     var _ = Parallel.await(place);
                 }
@@ -133,16 +195,30 @@ final class Admission {
                 .filter(run -> run.state().isCommitted());
     }
 
-    private Reply.Admitted record(Command.Admit admit, Laps laps) {
+    private Reply.Admitted record(Command.Admit admit, Ticket ticket) {
         if (publisher.isClosed()) {
             throw services.majority().notLeader();
         }
-        return (Reply.Admitted) laps.time("ledger", () -> services.majority().require(admit));
+        return admitted(
+                ticket.laps.time("ledger", () -> services.majority().apply(new Command.Submit(ticket.id, admit))));
     }
 
-    /** Plans for what is visible now, over the input that the first plan pinned. */
-    Command.Admit planAgain(Submission submission, StagePlan first) {
-        return prepare(new Ticket(submission), new PinnedInput(first.sources())).admit();
+    private static Reply.Admitted admitted(Reply reply) {
+        if (reply instanceof Reply.Refused refused) {
+            throw refused.reason() == Reply.Reason.ENDED
+                    ? new ReckonException(ReckonException.Kind.DATA, refused.message())
+                    : Majority.asMistake(refused);
+        }
+        return (Reply.Admitted) reply;
+    }
+
+    /**
+     * Plans a queued run for what is visible now.
+     *
+     * @param pinned the input of its first plan, if it has had one
+     */
+    Command.Admit planAgain(Submission submission, @Nullable PinnedInput pinned) {
+        return prepare(new Ticket("", submission), pinned, false).admit();
     }
 
     ObjectNode explain(PipelineRequest request) {
@@ -152,17 +228,42 @@ final class Admission {
     }
 
     /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */
-    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned) {
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, boolean mayWait) {
+        Submission submission = ticket.submission;
         while (true) {
             PublishedRuns published = visibleRuns();
+            PublishedView view = new PublishedView(
+                    published,
+                    services.warehouse(),
+                    submission.key(),
+                    submission.request().replaces());
             try {
-                return prepare(ticket, pinned, published);
+                return prepare(ticket, pinned, published, view);
             } catch (ReckonException e) {
+                List<String> awaited = mayWait && e.kind() == ReckonException.Kind.USAGE
+                        ? view.awaitedFrom(openBeside(published, submission.key()))
+                        : List.of();
+                if (!awaited.isEmpty()) {
+                    return new Prepared(Unplanned.command(submission, awaited), null);
+                }
                 if (retired(visibleRuns()) == retired(published)) {
                     throw e;
                 }
             }
         }
+    }
+
+    /** The runs that a new one of this key would come after, and that its plan has not seen. */
+    private List<Run> openBeside(PublishedRuns seen, String key) {
+        Set<String> ids = seen.all().stream().map(Run::id).collect(toSet());
+        return services.majority()
+                .read(view -> view.unfailedRun(key).isPresent()
+                        ? List.of()
+                        : view.runs().stream()
+                                .filter(run ->
+                                        run.state().isUndecided() || run.state().isCommitted())
+                                .filter(run -> !ids.contains(run.id()))
+                                .toList());
     }
 
     private static long retired(PublishedRuns published) {
@@ -171,11 +272,10 @@ final class Admission {
                 .count();
     }
 
-    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, PublishedRuns published) {
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, PublishedRuns published, PublishedView view) {
         Submission submission = ticket.submission;
         Laps laps = ticket.laps;
         PipelineRequest request = submission.request();
-        PublishedView view = new PublishedView(published, services.warehouse(), submission.key(), request.replaces());
         Billing billing = services.planning()
                 .with(
                         request,
@@ -201,10 +301,9 @@ final class Admission {
 
     private PublishedRuns visibleRuns() {
         publisher.awaitFirstPass();
-        return new PublishedRuns(
-                services.majority().read(view -> view.published().all()).stream()
-                        .filter(run -> run.state() == Run.State.PUBLISHED
-                                || publisher.visibleAtMillis(run.id()).isPresent())
-                        .toList());
+        return services.majority()
+                .read(LedgerView::published)
+                .only(run -> run.state() == Run.State.PUBLISHED
+                        || publisher.visibleAtMillis(run.id()).isPresent());
     }
 }

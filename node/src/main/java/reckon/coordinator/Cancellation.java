@@ -15,12 +15,10 @@ final class Cancellation {
      * Returns the run, failed or committed, if there is one. A refusal does not carry it, and by the time it is read the
      * key may have been admitted, so that it has to be cancelled again.
      */
-    static Optional<Run> of(String key, Function<Command, Reply> apply, Supplier<Optional<Run>> read) {
+    static Optional<Run> of(Command.Cancel cancel, Function<Command, Reply> apply, Supplier<Optional<Run>> read) {
         Optional<Run> run;
         do {
-            run = apply.apply(new Command.Cancel(key)) instanceof Reply.Changed changed
-                    ? Optional.of(changed.run())
-                    : read.get();
+            run = apply.apply(cancel) instanceof Reply.Changed changed ? Optional.of(changed.run()) : read.get();
         } while (run.filter(found -> found.state().isUndecided()).isPresent());
         return run;
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
+import reckon.net.Sha256;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport;
@@ -186,7 +188,10 @@ record CoordinatorApi(
     }
 
     private static RunStatus submit(Leadership leader, Request request) {
-        return leader.views().status(leader.admission().admit(request.bodyAs(PipelineRequest.class)));
+        String ticket = request.query().getOrDefault("ticket", UUID.randomUUID().toString());
+        return leader.views()
+                .status(leader.admission()
+                        .admit(request.bodyAs(PipelineRequest.class), Sha256.of(ticket + " " + request.body())));
     }
 
     private static Optional<RunStatus> admission(Leadership leader, String key) {
@@ -198,7 +203,7 @@ record CoordinatorApi(
 
     private Optional<RunStatus> run(Leadership leader, Request request) {
         String id = request.query().get("id");
-        Function<LedgerView, Optional<Run>> find = view -> id == null ? view.run(request.argument()) : view.runById(id);
+        Function<LedgerView, Optional<Run>> find = view -> id == null ? view.run(request.argument()) : view.runEver(id);
         // What becomes of one id is final, so a stale view can only be late. A key can pass to another run.
         if (id == null || services.majority().read(find).isEmpty()) {
             services.majority().apply(new Command.NoOp());
@@ -213,7 +218,7 @@ record CoordinatorApi(
                         () -> leader.publisher().isClosed()
                                 || services.majority()
                                         .read(find)
-                                        .map(leader.views()::stateOf)
+                                        .map(Run::state)
                                         .filter(state -> state.isUndecided() || state == Run.State.COMMITTED)
                                         .isEmpty());
         if (leader.publisher().isClosed()) {
@@ -241,13 +246,15 @@ record CoordinatorApi(
     }
 
     private Optional<RunStatus> cancel(Leadership leader, String key) {
-        Optional<Submission> waiting = leader.admission().cancel(key);
+        List<Ticket> waiting = leader.admission().cancel(key);
         Majority majority = services.majority();
         Optional<Run> run = Cancellation.of(
-                key,
+                new Command.Cancel(
+                        key, waiting.stream().map(ticket -> ticket.id).toList()),
                 majority::apply,
-                () -> majority.read(view -> waiting.isPresent() ? view.unfailedRun(key) : view.run(key)));
-        return run.map(leader.views()::status).or(() -> waiting.map(RunViews::cancelled));
+                () -> majority.read(view -> waiting.isEmpty() ? view.run(key) : view.unfailedRun(key)));
+        return run.map(leader.views()::status)
+                .or(() -> waiting.stream().findFirst().map(ticket -> RunViews.cancelled(ticket.submission)));
     }
 
     /** Answers when the files are gone, and the warehouse has the record. */

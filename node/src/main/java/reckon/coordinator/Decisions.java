@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -133,7 +134,10 @@ final class Decisions implements AutoCloseable {
             ActiveRun active, Command.Publish publish, List<TaskReport.OutputFile> missing, RunFigures work) {
         String runId = active.run().id();
         if (missing.isEmpty()) {
-            insist(publish, reply -> {
+            CommitDeadline deadline = active.run().state().isCommitted()
+                    ? CommitDeadline.NONE
+                    : new CommitDeadline(active.run().deadlineMillis(), InstantSource.system());
+            insist(publish, deadline, reply -> {
                 if (reply instanceof Reply.Refused refused) {
                     fail(runId, refused.message(), active.figures(work));
                 }
@@ -247,19 +251,27 @@ final class Decisions implements AutoCloseable {
         }
     }
 
-    /** Every step can be repeated, and the ledger refuses it in any later term. */
     private void insist(Command.Step command, Consumer<Reply> onReply) {
-        if (closed) {
+        insist(command, CommitDeadline.NONE, onReply);
+    }
+
+    /**
+     * Every step can be repeated, and the ledger refuses it in any later term.
+     *
+     * @param deadline past it the step is given up, and the scheduler's host fails the run
+     */
+    private void insist(Command.Step command, CommitDeadline deadline, Consumer<Reply> onReply) {
+        if (closed || deadline.isPast()) {
             return;
         }
-        var _ = majority.submit(command).thenAccept(outcome -> {
+        var _ = deadline.submit(command, majority::submit).thenAccept(outcome -> {
             if (outcome instanceof Outcome.Applied applied) {
                 onReply.accept(applied.reply());
             } else if (outcome instanceof Outcome.Rejected refused) {
                 fail(command.runId(), refused.reason(), RunStatus.Figures.NONE);
             } else {
                 CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS)
-                        .execute(() -> insist(command, onReply));
+                        .execute(() -> insist(command, deadline, onReply));
             }
         });
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ public final class PublishedView {
     private final @Nullable String replaces;
     private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
     private final Set<String> fruitful = new HashSet<>();
+    private final Set<String> empty = new ConcurrentSkipListSet<>();
 
     /** @param key null if the request has none, as for {@code explain} */
     PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
@@ -68,7 +70,17 @@ public final class PublishedView {
                 files.addAll(Collections.nCopies(timesMatched(run, file, paths), file));
             }
         }
+        if (files.isEmpty()) {
+            empty.addAll(spec.globs());
+        }
         return files;
+    }
+
+    /** The paths of its sources without a file, if one of these runs is to publish something under them. */
+    List<String> awaitedFrom(List<Run> open) {
+        return empty.stream()
+                .filter(glob -> open.stream().anyMatch(run -> runs.wouldShow(run, new PublishedPath(glob))))
+                .toList();
     }
 
     private Run withManifestRead(Run run) {

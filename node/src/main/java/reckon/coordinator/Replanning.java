@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import reckon.api.NotLeaderException;
+import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
+import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
@@ -38,12 +40,9 @@ final class Replanning implements Chores.Chore {
     @Override
     public void perform(Run run) {
         try {
-            majority.read(view -> view.execution(run.id())).ifPresent(execution -> {
-                AdmittedPlan first = AdmittedPlan.decode(execution.plan());
-                Submission submission = new Submission(
-                        run.key(), first.request(), Instant.ofEpochMilli(run.admittedAtMillis()), run.deadlineMillis());
-                majority.require(new Command.Replan(run.id(), term, admission.planAgain(submission, first.stages())));
-            });
+            majority.read(view -> view.execution(run.id()))
+                    .ifPresent(
+                            execution -> majority.require(new Command.Replan(run.id(), term, planOf(run, execution))));
         } catch (NotLeaderException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -52,7 +51,24 @@ final class Replanning implements Chores.Chore {
                 throw e;
             }
             String error = e instanceof ReckonException known ? known.getMessage() : e.toString();
-            majority.apply(new Command.Fail(run.id(), term, error, ""));
+            majority.apply(
+                    e instanceof ReckonException known && known.kind() == ReckonException.Kind.USAGE
+                            ? new Command.TurnAway(run.id(), term, error)
+                            : new Command.Fail(run.id(), term, error, ""));
         }
+    }
+
+    private Command.Admit planOf(Run run, Execution execution) {
+        if (Unplanned.is(run)) {
+            return admission.planAgain(submissionOf(run, Unplanned.decode(execution.plan())), null);
+        }
+        AdmittedPlan first = AdmittedPlan.decode(execution.plan());
+        return admission.planAgain(
+                submissionOf(run, first.request()),
+                new PinnedInput(first.stages().sources()));
+    }
+
+    private static Submission submissionOf(Run run, PipelineRequest request) {
+        return new Submission(run.key(), request, Instant.ofEpochMilli(run.admittedAtMillis()), run.deadlineMillis());
     }
 }

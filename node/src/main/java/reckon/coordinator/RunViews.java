@@ -30,18 +30,9 @@ record RunViews(
         return details.get(run, () -> scheduler.record(run.id()).map(record -> Route.Page.json(record.detail())));
     }
 
-    /** A run is published once it is visible, which is a moment before the ledger notes it. */
-    Run.State stateOf(Run run) {
-        return run.state().isCommitted() && publisher.visibleAtMillis(run.id()).isPresent()
-                ? Run.State.PUBLISHED
-                : run.state();
-    }
-
+    /** A run is called published only once the ledger has noted that, so that no later leader takes it back. */
     RunStatus status(Run run) {
-        if (run.state() == Run.State.COMMITTED) {
-            publisher.awaitFirstPass();
-        }
-        Run.State state = stateOf(run);
+        Run.State state = run.state();
         boolean isMissing = publisher.missingRuns().contains(run);
         Optional<SchedulerHost.Progress> progress =
                 state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
@@ -66,7 +57,8 @@ record RunViews(
                 run.deadlineMillis() == 0
                         ? null
                         : Instant.ofEpochMilli(run.deadlineMillis()).toString(),
-                progress.map(known -> Instant.now()
+                progress.or(() -> progressBefore(run))
+                        .map(known -> Instant.now()
                                 .plusMillis((long) (1000 * known.secondsLeft()))
                                 .toString())
                         .orElse(null),
@@ -80,6 +72,17 @@ record RunViews(
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
+    }
+
+    /** A queued run ends no earlier than the one at the head of its queue. */
+    private Optional<SchedulerHost.Progress> progressBefore(Run run) {
+        if (run.state() != Run.State.QUEUED) {
+            return Optional.empty();
+        }
+        return services.majority()
+                .read(view -> view.runBefore(run))
+                .flatMap(before ->
+                        before.state() == Run.State.RUNNING ? scheduler.progress(before.id()) : progressBefore(before));
     }
 
     private boolean wasRefused(Run run) {

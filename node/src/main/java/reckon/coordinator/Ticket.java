@@ -11,12 +11,16 @@ final class Ticket {
     /** A plan that is ready by then reaches the ledger even if late, so that its run can say what it waited for. */
     private static final Duration LEAST_TIME_TO_PLAN = Duration.ofSeconds(3);
 
+    /** Equal for the repeats of one submission. */
+    final String id;
+
     final Submission submission;
     final Laps laps = new Laps();
     private volatile boolean cancelled;
     private volatile String waitingFor = "its plan, which needs workers and its input";
 
-    Ticket(Submission submission) {
+    Ticket(String id, Submission submission) {
+        this.id = id;
         this.submission = submission;
     }
 
@@ -31,6 +35,10 @@ final class Ticket {
     /** Waits for a record that is under way, which the ledger then has to cancel. */
     synchronized void cancel() {
         cancelled = true;
+    }
+
+    boolean isCancelled() {
+        return cancelled;
     }
 
     /** Why it is not worth planning any further. */

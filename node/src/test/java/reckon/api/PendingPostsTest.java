@@ -42,6 +42,18 @@ class PendingPostsTest {
     }
 
     @Test
+    void anAnswerThatWasSentIsSentAgainWithoutTakingAPlace() throws Exception {
+        PendingPosts atOnce = new PendingPosts(Runnable::run);
+        for (String now : List.of("first", "corrected")) {
+            input = now;
+            for (int ticket = 0; ticket < 300; ticket++) {
+                assertThat(atOnce.handle(route, new Request(List.of(), Map.of("ticket", "t" + ticket), "{}")))
+                        .isEqualTo(Optional.of("first"));
+            }
+        }
+    }
+
+    @Test
     void pollingWithoutATicketSharesWorkButNeverGetsAKeptAnswer() {
         assertPending(Map.of("wait", "0"));
         assertPending(Map.of("wait", "0"));

@@ -121,6 +121,73 @@ class AdmissionTest {
     }
 
     @Test
+    void whatAClientWasToldOutlastsTheLeaderAndTheWarehouse() throws Exception {
+        CoordinatorConfig config = initialized();
+        Path warehouse = folder.resolve("warehouse");
+        Map<String, String> night = run("night", ENDLESS, null);
+        Map<String, String> billed =
+                run("billed", numbering("range(3) t(id)").replace("INV", "x".repeat(60_000)), null);
+        try (var _ = worker(config, "worker", (_, _, _) -> {});
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            String id;
+            try (var _ = new CoordinatorNode(config, warehouse.toString())) {
+                id = api.answer("runs?ticket=first", night).path("run_id").asString();
+                api.answer("runs/night/cancel", Map.of());
+                api.answer("runs", billed);
+                assertThat(api.answer("runs/billed?wait=20", null).path("series"))
+                        .hasSize(1);
+            }
+            try (var _ = new CoordinatorNode(config, warehouse.toString())) {
+                assertThat(api.answer("runs?ticket=first", night).path("error").asString(""))
+                        .isEqualTo("Cancelled");
+                assertThat(api.answer("runs?ticket=second", night).path("state").asString(""))
+                        .isEqualTo("running");
+                assertThat(api.answer("runs/night?id=" + id, null).path("error").asString(""))
+                        .isEqualTo("Cancelled");
+
+                Files.move(warehouse, folder.resolve("away"));
+                HttpResponse<String> repeat = api.send("runs", billed);
+                assertThat(repeat.statusCode()).isEqualTo(409);
+                assertThat(repeat.body()).contains("which is published");
+            }
+        }
+    }
+
+    @Test
+    void readerOfATableThatAnOpenRunIsTheFirstToWriteWaitsForIt() throws Exception {
+        String total = "CREATE TABLE total AS SELECT count(*) FROM read_parquet('published/%s/lines/*.parquet')";
+        CoordinatorConfig config = initialized();
+        try (var _ = new CoordinatorNode(config, folder.resolve("warehouse").toString());
+                var _ = worker(config, "worker", (_, _, _) -> {});
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            api.answer("runs", run("backfill", ENDLESS, null));
+            api.answer("runs", run("night-1", numbering("range(3) t(id)"), null));
+            Map<String, String> month = run("month", total.formatted("night-*"), null);
+            JsonNode queued = api.answer("runs", month);
+            assertThat(queued.path("state").asString("")).as("%s", queued).isEqualTo("queued");
+            assertThat(api.answer("runs", month).path("run_id")).isEqualTo(queued.path("run_id"));
+            assertThat(api.error(run("month", total.formatted("night-1"), null)))
+                    .contains("other SQL");
+            assertThat(api.error(run("misspelt", total.formatted("nigth-*"), null)))
+                    .contains("No published run");
+            api.answer("runs", run("orphan", total.formatted("backfill"), null));
+            long giveUp = System.nanoTime() + PATIENCE.toNanos();
+            while (!api.answer("runs/backfill", null).has("expected_finish") && System.nanoTime() - giveUp < 0) {
+                Thread.sleep(20);
+            }
+            assertThat(api.answer("runs/night-1", null).has("expected_finish")).isTrue();
+
+            api.answer("runs/backfill/cancel", Map.of());
+            assertThat(api.answer("runs/month?wait=20", null).path("covers")).hasToString("[\"night-1\"]");
+            assertThat(api.answer("runs", month).path("run_id")).isEqualTo(queued.path("run_id"));
+            JsonNode orphan = api.answer("runs/orphan?wait=20", null);
+            assertThat(orphan.path("refused").asBoolean()).as("%s", orphan).isTrue();
+        }
+    }
+
+    @Test
     void aLiveMachineIsHeardOutThoughTheOthersHaveAllFiles() throws Exception {
         CoordinatorConfig config = initialized();
         Path input = Files.createDirectory(folder.resolve("input"));

@@ -25,7 +25,7 @@ class CancellationTest {
 
     @Test
     void aRunThatIsAdmittedRightBehindTheEntryIsEndedToo() {
-        Optional<Run> run = Cancellation.of("night", this::apply, () -> {
+        Optional<Run> run = Cancellation.of(new Command.Cancel("night"), this::apply, () -> {
             apply(new Command.Admit("night", "a", false, false, 0, 0, new byte[0]));
             return ledger.view().run("night");
         });
@@ -36,7 +36,10 @@ class CancellationTest {
     @Test
     void aKeyWithoutARunTakesOneEntry() {
         long before = index;
-        assertThat(Cancellation.of("night", this::apply, () -> ledger.view().run("night")))
+        assertThat(Cancellation.of(
+                        new Command.Cancel("night"),
+                        this::apply,
+                        () -> ledger.view().run("night")))
                 .isEmpty();
         assertThat(index).isEqualTo(before + 1);
     }

@@ -27,12 +27,17 @@ public final class Json {
     private static final int DEPTH = 2_000;
 
     /** For files that people read. */
-    public static final ObjectMapper TEXT = configure(JsonMapper.builder(deep(JsonFactory.builder())));
+    public static final ObjectMapper TEXT = configure(textBuilder());
     /** For messages and log entries. */
     public static final ObjectMapper BINARY = configure(
             SmileMapper.builder(deep(SmileFactory.builder().disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT))));
 
     private Json() {}
+
+    /** For a mapper of other settings that can read whatever these can. */
+    public static JsonMapper.Builder textBuilder() {
+        return JsonMapper.builder(deep(JsonFactory.builder()));
+    }
 
     /** Whatever can be written must be readable, and users' texts are values and names of any length and hash. */
     private static <F extends TokenStreamFactory> F deep(TSFBuilder<F, ?> builder) {

@@ -1,0 +1,17 @@
+package reckon.ledger;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one submission, which its client may send again, to any leader. It is a stored format.
+ *
+ * @param runId of the run that it started or attached to; empty if it ended without one
+ * @param error why it ended without one
+ * @param mistake whether that was the user's
+ */
+record TicketRecord(
+        String ticket,
+        String runId,
+        boolean started,
+        @Nullable String error,
+        boolean mistake) {}

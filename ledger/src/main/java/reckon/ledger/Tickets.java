@@ -1,0 +1,46 @@
+package reckon.ledger;
+
+import java.util.Optional;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+
+/** The rule that a submission which has failed, or was cancelled, does not start its key again by being repeated. */
+record Tickets(Book book) {
+    Reply submit(Command.Submit submit, Admissions admissions, int entries) {
+        return answerTo(submit.ticket(), submit.admit().key()).orElseGet(() -> {
+            Reply reply = admissions.admit(submit.admit(), entries);
+            if (reply instanceof Reply.Admitted(Run run, boolean attached)) {
+                book.note(new TicketRecord(submit.ticket(), run.id(), !attached, null, false));
+            }
+            return reply;
+        });
+    }
+
+    /** The first end stands, and one that started a run ends with that. */
+    void end(String ticket, String error, boolean mistake) {
+        if (book.ticket(ticket)
+                .filter(known -> known.started() || known.error() != null)
+                .isEmpty()) {
+            book.note(new TicketRecord(
+                    ticket, "", false, Run.Result.failure(error, "").error(), mistake));
+        }
+    }
+
+    Optional<Reply> answerTo(String ticket, String key) {
+        return book.ticket(ticket).flatMap(known -> {
+            String error = known.error();
+            if (error != null) {
+                // It can start nothing while its key is committed, and may be compared with that run.
+                return book.run(key).filter(run -> run.state().isCommitted()).isPresent()
+                        ? Optional.empty()
+                        : Optional.of(new Refused(known.mistake() ? Reason.INVALID : Reason.ENDED, error));
+            }
+            Optional<Run> run = book.runEver(known.runId());
+            if (run.isEmpty()) {
+                return Optional.of(new Refused(Reason.ENDED, "Run " + known.runId() + " has failed"));
+            }
+            return run.filter(found -> known.started() || found.state() == Run.State.FAILED)
+                    .map(found -> new Reply.Admitted(found, false));
+        });
+    }
+}
