@@ -1,5 +1,6 @@
 package reckon.sample;
 
+import reckon.plan.PlanningThread;
 import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ final class SampleTable {
         return bytes == null ? OptionalDouble.empty() : OptionalDouble.of(bytes);
     }
 
-    /** Empty if the sample has no rows, or the predicate raises on it. */
+    /** Empty if the sample has no rows, or the predicate raises on it or is not cheap. */
     Optional<BitSet> passing(Expr predicate) {
         BitSet rows = new BitSet();
         rows.set(0, rows());
@@ -156,7 +157,8 @@ final class SampleTable {
 
     /** The database has one thread, so every query gives the rows in one order. */
     private <T> Optional<T> evaluate(String results, Expr value, Reader<T> reader) {
-        if (rows() == 0) {
+        PlanningThread.checkpoint();
+        if (rows() == 0 || !CheapExpressions.isCheap(value)) {
             return Optional.empty();
         }
         Expr overFields = value.substitute(

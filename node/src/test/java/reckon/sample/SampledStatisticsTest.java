@@ -103,6 +103,23 @@ class SampledStatisticsTest {
     }
 
     @Test
+    void whatCouldTakeAnyTimeOrMemoryIsNotComputed() {
+        Expr days = Expr.call("generate_series", Type.listOf(Type.BIGINT), KIND.ref());
+        for (Expr costly : List.of(
+                Expr.call("len", Type.BIGINT, days),
+                Expr.call("levenshtein", Type.BIGINT, TEXT.ref(), TEXT.ref()),
+                new Expr.Template(List.of("len(repeat(", ", 3))"), List.of(TEXT.ref()), Type.BIGINT))) {
+            assertThat(statistics.selectivity(0, new Expr.IsNull(costly))).isEmpty();
+            assertThat(statistics.keys(0, List.of(costly), Expr.Literal.TRUE)).isEmpty();
+        }
+        for (Expr cheap : List.of(
+                Expr.call("length", Type.BIGINT, Expr.call("upper", Type.VARCHAR, TEXT.ref())),
+                Expr.call("gcd", Type.BIGINT, KIND.ref(), SORTED.ref()))) {
+            assertThat(statistics.selectivity(0, new Expr.IsNull(cheap))).isPresent();
+        }
+    }
+
+    @Test
     void aPredicateThatRaisesOnTheSampleIsGuessed() {
         Expr raising = new Expr.Cast(TEXT.ref(), Type.BOOLEAN, false);
         assertThat(statistics.selectivity(0, raising)).isEmpty();
