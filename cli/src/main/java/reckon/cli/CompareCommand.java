@@ -40,7 +40,7 @@ final class CompareCommand implements Callable<Integer> {
             OutputComparison comparison = OutputComparison.of(
                     folderOf(expected, copies.resolve("expected")), folderOf(actual, copies.resolve("actual")));
             printer.print(comparison, comparison::toString);
-            return comparison.isEqual() ? Main.DONE : Main.FAILED;
+            return comparison.isIdentical() ? Main.DONE : Main.FAILED;
         } finally {
             FileUtils.deleteQuietly(copies.toFile());
         }

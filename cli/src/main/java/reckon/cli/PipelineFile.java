@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import reckon.input.InputPlace;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 
@@ -50,6 +51,7 @@ final class PipelineFile {
     }
 
     String absoluteInput() {
+        InputPlace.check(input);
         return absolute(input);
     }
 

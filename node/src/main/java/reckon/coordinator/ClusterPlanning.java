@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
 import reckon.input.InputFiles;
+import reckon.input.InputPlace;
 import reckon.input.InputRoots;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
@@ -63,6 +64,7 @@ final class ClusterPlanning {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
         }
+        InputPlace.check(request.input());
         List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
         SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
         PlanOptions.Cluster cluster = new PlanOptions.Cluster(

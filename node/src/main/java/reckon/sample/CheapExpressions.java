@@ -26,12 +26,13 @@ final class CheapExpressions {
     private CheapExpressions() {}
 
     static boolean isCheap(Expr expr) {
-        boolean isItselfCheap = takesAndGivesFixedWidths(expr) ||
-                switch (expr) {
+        boolean isItselfCheap = takesAndGivesFixedWidths(expr)
+                || switch (expr) {
                     case Expr.Call call -> FUNCTIONS.contains(call.function());
                     // One with a name in it may be any function, or hold a lambda.
                     case Expr.Template template ->
-                        template.parts().stream().allMatch(part -> part.matches("(?i)(\\W|and|between|try|coalesce)*+"));
+                        template.parts().stream()
+                                .allMatch(part -> part.matches("(?i)(\\W|and|between|try|coalesce)*+"));
                     default -> true;
                 };
         return isItselfCheap && expr.operands().stream().allMatch(CheapExpressions::isCheap);

@@ -1,6 +1,5 @@
 package reckon.sample;
 
-import reckon.plan.PlanningThread;
 import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.plan.Expr;
+import reckon.plan.PlanningThread;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Databases;

@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /**
@@ -22,8 +24,12 @@ import reckon.plan.ReckonException;
  * have the same names, columns, types and rows, counting repeats.
  *
  * @param tables how many were expected
+ * @param otherForms where tables that are equal in SQL's eyes look different, as with -0.0 for 0.0 or 30 days for a month
  */
-public record OutputComparison(int tables, List<String> differences) {
+public record OutputComparison(int tables, List<String> differences, List<String> otherForms) {
+    private static final String ALL = "**/*.parquet";
+    private static final Pattern TYPES_WITH_FORMS = Pattern.compile("FLOAT|DOUBLE|INTERVAL");
+
     public static OutputComparison of(Path expected, Path actual) {
         try {
             Path spill = Files.createTempDirectory("reckon-compare");
@@ -53,9 +59,13 @@ public record OutputComparison(int tables, List<String> differences) {
         return differences.isEmpty();
     }
 
+    public boolean isIdentical() {
+        return isEqual() && otherForms.isEmpty();
+    }
+
     @Override
     public String toString() {
-        return isEqual() ? "equal: " + tables + " tables" : String.join("; ", differences);
+        return isIdentical() ? "equal: " + tables + " tables" : String.join("; ", Lists.join(differences, otherForms));
     }
 
     private static OutputComparison compare(Session session, Path expected, Path actual) throws IOException {
@@ -64,18 +74,22 @@ public record OutputComparison(int tables, List<String> differences) {
         SortedSet<String> all = new TreeSet<>(wanted);
         all.addAll(found);
         List<String> differences = new ArrayList<>();
+        List<String> otherForms = new ArrayList<>();
         for (String table : all) {
             String difference = wanted.contains(table) && found.contains(table)
                     ? difference(session, expected.resolve(table), actual.resolve(table))
                     : "on one side only";
             if (!difference.isEmpty()) {
                 differences.add(table + ": " + difference);
+            } else if (looksDifferent(session, expected.resolve(table), actual.resolve(table))) {
+                otherForms.add(
+                        table + ": has equal values in another form, such as -0.0 for 0.0, or 30 days for a month");
             }
         }
         if (wanted.isEmpty()) {
             differences.add("no tables to compare");
         }
-        return new OutputComparison(wanted.size(), List.copyOf(differences));
+        return new OutputComparison(wanted.size(), List.copyOf(differences), List.copyOf(otherForms));
     }
 
     private static SortedSet<String> tables(Path folder) throws IOException {
@@ -90,17 +104,24 @@ public record OutputComparison(int tables, List<String> differences) {
         try {
             return unlikeFiles(session, expected)
                     .or(() -> unlikeFiles(session, actual))
-                    .orElseGet(() -> difference(session, files(expected, "*.parquet"), files(actual, "*.parquet")));
+                    .orElseGet(() -> difference(session, files(expected, ALL), files(actual, ALL)));
         } catch (Refusal unreadable) {
             return String.valueOf(unreadable.getMessage());
         }
     }
 
+    /** A NaN's sign is not kept in files. */
+    private static boolean looksDifferent(Session session, Path expected, Path actual) {
+        String forms = "(SELECT *, replace(CAST(COLUMNS(*) AS VARCHAR), '-nan', 'nan') FROM %s)";
+        return TYPES_WITH_FORMS.matcher(columns(session, files(expected, ALL))).find()
+                && !surplus(session, forms.formatted(files(expected, ALL)), forms.formatted(files(actual, ALL)))
+                        .equals("0");
+    }
+
     /** Read together, a table's files would all be cast to the columns of the first. */
     private static Optional<String> unlikeFiles(Session session, Path table) {
         Map<String, String> firstWithColumns = new LinkedHashMap<>();
-        for (String found :
-                session.column("FROM glob(" + Sql.literal(Sql.glob(table.toString()) + "/*.parquet") + ")")) {
+        for (String found : session.column("FROM glob(" + Sql.literal(Sql.glob(table.toString()) + "/" + ALL) + ")")) {
             String file = String.valueOf(found);
             firstWithColumns.putIfAbsent(columns(session, read(Sql.glob(file))), file);
         }

@@ -95,6 +95,20 @@ class ReferenceRunTest {
         assertThat(OutputComparison.of(actual, expected).isEqual()).isFalse();
     }
 
+    @Test
+    void theComparisonSeesOtherFormsOfEqualValuesAndFilesInSubfolders() throws IOException {
+        Path expected = run("expected", "CREATE TABLE t AS SELECT 1 AS id, [0::DOUBLE] AS a");
+        Path actual = run("actual", "CREATE TABLE t AS SELECT 1 AS id, ['-0.0'::DOUBLE] AS a");
+        assertThat(OutputComparison.of(expected, expected).isIdentical()).isTrue();
+        assertThat(OutputComparison.of(expected, actual).isIdentical()).isFalse();
+
+        Files.copy(
+                onlyFile(expected),
+                Files.createDirectory(actual.resolve("t/late")).resolve("b.parquet"));
+        assertThat(OutputComparison.of(expected, actual).differences())
+                .containsExactly("t: 0 rows missing, 1 rows extra");
+    }
+
     private static Path onlyFile(Path outputs) {
         return outputs.resolve("t").toFile().listFiles()[0].toPath();
     }

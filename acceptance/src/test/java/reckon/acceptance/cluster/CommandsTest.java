@@ -102,6 +102,22 @@ class CommandsTest {
     }
 
     @Test
+    void anInputThatWouldBeTakenForAnotherFolderIsRefused() throws IOException {
+        Path link = Files.createSymbolicLink(
+                folder.resolve("latest"), cluster.input().resolve("orders"));
+        Path sql = cluster.pipeline("CREATE TABLE t AS SELECT count(*) AS n FROM 'orders/*.parquet';");
+        Function<Object, Reckon.Result> reading = input -> cluster.call("run", sql, "--input", input, "--key", "dots");
+        assertThat(reading.apply(link.resolve("..")).expect(2).err()).contains("has .. after the link");
+        assertThat(reading.apply("").expect(2).err()).contains("the input is empty");
+        assertThat(table(
+                        reading.apply(cluster.input().resolve("orders/.."))
+                                .expect(0)
+                                .json(),
+                        "t"))
+                .containsExactly("3");
+    }
+
+    @Test
     void aNightIsBilledOnce() {
         JsonNode first =
                 cluster.run("once", NUMBERED, "--set", "series=A").expect(0).json();
