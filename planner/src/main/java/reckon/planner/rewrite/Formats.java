@@ -17,6 +17,14 @@ final class Formats {
 
     private Formats() {}
 
+    /** For a format that is a column: the pattern of those that have the arguments up to this one whole and in turn. */
+    static String wholeUpTo(String function, int position) {
+        String field = function.equals("printf")
+                ? "([^%]|%%)*%" + PRINTF_WHOLE
+                : "([^{]|\\{\\{)*\\{(:" + FORMAT_WHOLE + ")?\\}";
+        return "^(" + field + "){" + position + "}";
+    }
+
     /** The positions, from 1, of the arguments that stand whole in the result. */
     static Set<Integer> wholeArguments(String function, String format) {
         boolean isPrintf = function.equals("printf");

@@ -31,11 +31,7 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
             case "concat" -> when(!isBeforeZeros(position), shown);
             case "concat_ws" -> when(position > 0, unlessNull(List.of(arguments.getFirst()), shown));
             case "||" -> when(!isBeforeZeros(position), unlessNull(others(position), shown));
-            case "printf", "format" ->
-                text(arguments.getFirst())
-                        .filter(format ->
-                                Formats.wholeArguments(function, format).contains(position))
-                        .map(_ -> unlessNull(others(position), shown));
+            case "printf", "format" -> formatted(position, unlessNull(others(position), shown));
             case "upper", "ucase", "lower", "lcase", "strip_accents", "nfc_normalize", "json" -> Optional.of(shown);
             case "lpad", "rpad" ->
                 when(
@@ -84,6 +80,17 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
 
     static Expr isNotNull(Expr value) {
         return new Expr.Not(new Expr.IsNull(value));
+    }
+
+    private Optional<Shown> formatted(int position, Shown shown) {
+        Expr format = arguments.getFirst();
+        if (format instanceof Expr.Literal || position == 0) {
+            return text(format)
+                    .filter(text -> Formats.wholeArguments(function, text).contains(position))
+                    .map(_ -> shown);
+        }
+        Expr pattern = new Expr.Literal(Type.VARCHAR, Formats.wholeUpTo(function, position));
+        return Optional.of(shown.onlyIf(Expr.call("regexp_matches", Type.BOOLEAN, format, pattern)));
     }
 
     private List<Expr> others(int position) {
