@@ -10,6 +10,8 @@ The first version read the SQL at the cast's position, and took `x::INT AS u, u 
 Looking for more, the engineer found three: JSON was never guarded; a DOUBLE does not see a difference in the 17th digit; and
 `amount * if(getvariable('tier') = 3, 2, 1)` is computed during binding, so no plan has it. Each comparison of constants is now bound once more, alone.
 
-Left: `reckon reference` has none of these guards, so it can write a result where the run fails.
+SQL that runs as written has its casts to wide numbers wrapped in a macro. Wrapping only those that the plan shows broke `GROUP BY id::BIGINT`, whose two copies must stay equal.
+
+Left: `reckon reference` refuses a bare string that does not fit, but still rounds a text column in a comparison, and an id in a macro's own cast. The run fails on both.
 
 Cost: each statement is parsed once more. Tests: `ComparedTextsTest`.

@@ -92,6 +92,7 @@ public final class Databases {
             }
             statements.add(Checks.ERROR);
             statements.add(WholeText.MACRO);
+            statements.add(WrittenCasts.ALL_DIGITS);
             statements.addAll(TimeGuards.MACROS);
             statements.addAll(ReleasedFunctions.MACROS);
             statements.add("SET GLOBAL max_expression_depth = " + Limits.DUCKDB_DEPTH);

@@ -85,7 +85,7 @@ final class ExplicitCasts {
     }
 
     /** Where a written cast can stand in a plan. */
-    static List<String> positionsOf(JsonNode cast) {
+    private static List<String> positionsOf(JsonNode cast) {
         JsonNode operand = cast.path("child");
         return Nodes.type(operand).equals("COLUMN_REF")
                 ? List.of(Nodes.position(cast), Nodes.position(operand))

@@ -46,7 +46,7 @@ record OpaqueStatement(
                 .toList();
         Column position = context.columns().create("position", Type.BIGINT);
         String written =
-                WrittenCasts.withAllDigits(strict, definition.select(selfContained(definition.body(), sources)));
+                WrittenCasts.withAllDigits(plain, definition.select(selfContained(definition.body(), sources)), plan);
         String sql = (ordered.isEmpty() ? "" : "WITH " + String.join(", ", ordered) + " ")
                 + "SELECT *, row_number() OVER () FROM ("
                 + WrittenCasts.guarded(plain, written, definition.line())

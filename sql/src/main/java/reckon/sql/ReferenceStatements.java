@@ -45,6 +45,7 @@ record ReferenceStatements(Session session, Session empty, HiddenCasts casts, Fu
         String query = definition.select(body);
         if (plan.isPresent()) {
             check(plan.get(), definition.select(overEmpty));
+            query = WrittenCasts.withAllDigits(session, query, plan.get());
             query = WrittenCasts.named(WrittenCasts.guarded(session, query, 0), plan.get());
         }
         String name = Sql.identifier(definition.name());
@@ -79,6 +80,7 @@ record ReferenceStatements(Session session, Session empty, HiddenCasts casts, Fu
             throw new Refusal("DuckDB gets an outer join or a scalar subquery over an ARRAY of fixed size wrong;"
                     + " for the reference run, cast the array to a list in an earlier statement");
         }
+        Nodes.all(plan).forEach(CutConstants::checkComparison);
         String guarded = WrittenCasts.guarded(empty, query, 0);
         StrictCasts.requireNoPartialConstant(empty, guarded, false);
         casts.check(guarded);

@@ -6,9 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
@@ -16,6 +14,14 @@ import tools.jackson.databind.JsonNode;
 
 /** Holds the casts to {@link WholeText} in SQL that runs as it is written: on one worker, or in the reference run. */
 final class WrittenCasts {
+    /** Every database has it. */
+    static final String ALL_DIGITS = "CREATE MACRO \"all digits\"(x) AS CASE WHEN typeof(x) = 'VARCHAR'"
+            + " THEN cast_to_type(regexp_replace(CAST(x AS VARCHAR)" + CastWriter.LOST_DIGITS
+            + ", coalesce(x, '')) ELSE x END";
+
+    /** Those that can hold twelve digits. */
+    private static final String EXACT_TYPE_NAMES = "(?i)dec|decimal|numeric|long|u?(bigint|hugeint|int8|int64|int128)";
+
     private static final String CALL = " \"whole text\"(";
 
     private final Fragment query;
@@ -45,30 +51,26 @@ final class WrittenCasts {
     }
 
     /**
-     * The query with each explicit cast of a text to an exact number guarded, as {@link CastWriter} does.
-     *
-     * @param session has the query's tables
+     * The query with the casts to exact numbers guarded as {@link CastWriter} does, if its plan has one of a text. It is all
+     * or none, since a selected formula must stay equal to its copy in GROUP BY.
      */
-    static String withAllDigits(Session session, String query) {
-        Set<String> ofTexts;
-        try {
-            ofTexts = Nodes.all(session.plan(query, 0)).stream()
-                    .filter(node -> Nodes.type(node).equals("OPERATOR_CAST")
-                            && Nodes.text(Types.declared(node), "id").matches(CutConstants.EXACT_TYPES)
-                            && isPlainText(Types.declared(Nodes.child(node, 0))))
-                    .map(Nodes::position)
-                    .collect(Collectors.toSet());
-        } catch (Refusal _) {
-            // It is refused with a better message when it is bound to run.
+    static String withAllDigits(Session session, String query, JsonNode plan) {
+        if (Nodes.all(plan).stream().noneMatch(WrittenCasts::readsNumber)) {
             return query;
         }
         WrittenCasts casts = new WrittenCasts(query);
         for (JsonNode cast : castsIn(session, query, 0)) {
-            if (ExplicitCasts.positionsOf(cast).stream().anyMatch(ofTexts::contains)) {
-                casts.wrapOperand(cast, " regexp_replace(", CastWriter.LOST_DIGITS);
+            if (Nodes.text(cast.path("type_expr"), "type_name").matches(EXACT_TYPE_NAMES)) {
+                casts.wrapOperand(cast, " \"all digits\"(", ")");
             }
         }
         return casts.text();
+    }
+
+    private static boolean readsNumber(JsonNode node) {
+        return Nodes.type(node).equals("OPERATOR_CAST")
+                && Nodes.text(Types.declared(node), "id").matches(CutConstants.EXACT_TYPES)
+                && Nodes.text(Types.declared(Nodes.child(node, 0)), "id").equals("VARCHAR");
     }
 
     /**
@@ -110,11 +112,6 @@ final class WrittenCasts {
                     return (field.isEmpty() ? "" : Sql.identifier(field) + " ") + spelling(part, withTimes);
                 })
                 + ")";
-    }
-
-    private static boolean isPlainText(JsonNode type) {
-        return Nodes.text(type, "id").equals("VARCHAR")
-                && Nodes.text(type.path("type_info"), "alias").isEmpty();
     }
 
     private static List<JsonNode> castsIn(Session session, String query, int line) {

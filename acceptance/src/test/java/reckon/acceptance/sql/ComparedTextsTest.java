@@ -3,12 +3,14 @@ package reckon.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.planner.InProcess;
+import reckon.sql.ReferenceRun;
 
 /** A text that is compared with a number or a date fits exactly or fails, wherever the comparison stands. */
 class ComparedTextsTest {
@@ -92,6 +94,9 @@ class ComparedTextsTest {
                 "SELECT 1 FROM t a JOIN t b ON a.cut::INTEGER = b.k AND CAST(a.noon AS DATE) = b.day",
                 "noon::DATE IN (SELECT day FROM t) AND day IN (SELECT noon::DATE FROM t) AND cut::INTEGER IN [k]",
                 "k * CASE WHEN '3' = 3 AND getvariable('day') = DATE '2027-01-04' THEN 2 END",
+                "SELECT whole::BIGINT, k::BIGINT, NULL::BIGINT, '7'::BIGINT FROM t GROUP BY t.whole::BIGINT, k LIMIT 100 PERCENT",
+                "SELECT whole::BIGINT AS n, n + 1, unnest([whole])::BIGINT, (random() * 0)::BIGINT, x FROM t, (SELECT whole::BIGINT AS x)",
+                "SELECT whole::BIGINT, TRY_CAST(id AS BIGINT), to_json(k)::BIGINT, (k > 1)::BIGINT, lag(k, 1::BIGINT) OVER () FROM t",
                 "SELECT whole::BIGINT FROM t WHERE day = getvariable('day')[:8] || '04' LIMIT 100 PERCENT"
             })
     void oneThatFitsOrIsCastPasses(String query) {
@@ -100,8 +105,11 @@ class ComparedTextsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"id::BIGINT", "CAST(trim(id) AS DECIMAL(20, 0))", "[x::BIGINT FOR x IN [id]]"})
-    void anIdThatLostItsDigitsFailsInAStatementThatRunsWhole(String cast) {
+    void anIdThatLostItsDigitsFailsInAStatementThatRunsWhole(String cast, @TempDir Path out) {
         String sql = pipeline("SELECT " + cast + " FROM t LIMIT 100 PERCENT");
         assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS)).hasMessageContaining("last digits");
+        assertThatThrownBy(() ->
+                        ReferenceRun.of(engine.input(), Map.of(), Map.of()).run("test.sql", sql, out))
+                .hasMessageContaining("last digits");
     }
 }

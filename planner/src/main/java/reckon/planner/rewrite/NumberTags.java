@@ -80,8 +80,8 @@ final class NumberTags {
     static Expr uncut(Expr before, Expr after, Expr tags) {
         String count = "len(string_split(given.%s, " + DIGITS + "))";
         // As in substr((1000000 + n)::VARCHAR, 2).
-        String isTail = "(regexp_full_match(given.before, '10*' || " + DIGITS + ") AND suffix(given.before, given.after)"
-                + " AND ltrim(given.after, '0') = " + DIGITS + ")";
+        String isTail = "(regexp_full_match(given.before, '10*' || " + DIGITS
+                + ") AND suffix(given.before, given.after)" + " AND ltrim(given.after, '0') = " + DIGITS + ")";
         return sql(
                 let(
                         "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
