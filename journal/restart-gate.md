@@ -47,6 +47,3 @@ rolled back a minority, and started them in random order:
 | 5 | 18 | 8 | 25 | 1,740 | 0 | 10.8 s |
 
 The return includes starting JVMs on a busy machine. No round needed an operator.
-
-One case is known and not handled: if every member stops during the few milliseconds in which `replace` has both the old
-and the new members in force, the rule counts only the new ones, and the majority that it lets in may be unable to elect.

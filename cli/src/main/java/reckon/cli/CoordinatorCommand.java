@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -113,7 +114,12 @@ final class CoordinatorCommand implements Callable<Integer> {
         printer.print(
                 answer,
                 () -> "The ledger is in step with the warehouse. Runs learnt from it: "
-                        + answer.path("learnt_runs").asInt());
+                        + answer.path("learnt_runs").asInt()
+                        + answer.path("series")
+                                .propertyStream()
+                                .map(end -> "%nSeries %s goes on after %d."
+                                        .formatted(end.getKey(), end.getValue().asLong()))
+                                .collect(Collectors.joining()));
         return Main.DONE;
     }
 

@@ -1,5 +1,6 @@
 package reckon.client;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URLEncoder;
@@ -32,10 +33,17 @@ public final class Client {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final Credentials credentials;
     private final Duration patience;
+    private final @Nullable Path nodes;
     private int current;
 
     /** @param patience for how long no leader may answer before the outcome is given up as unknown */
     public Client(List<Address> coordinators, Credentials credentials, Duration patience) {
+        this(coordinators, credentials, patience, null);
+    }
+
+    /** @param nodes of a local cluster, the folder that holds those of its nodes. No other's coordinator is asked. */
+    public Client(List<Address> coordinators, Credentials credentials, Duration patience, @Nullable Path nodes) {
+        this.nodes = nodes;
         this.credentials = credentials;
         this.patience = patience;
         coordinators.forEach(this::indexOf);
@@ -43,6 +51,10 @@ public final class Client {
 
     public List<Endpoint> endpoints() {
         return List.copyOf(endpoints);
+    }
+
+    Endpoint endpointAt(Address address) {
+        return endpoints.get(indexOf(address));
     }
 
     /** Submits a run or attaches to it, and returns its last status. */
@@ -160,7 +172,7 @@ public final class Client {
                 return i;
             }
         }
-        endpoints.add(new Endpoint(address, credentials));
+        endpoints.add(new Endpoint(address, credentials, nodes));
         return endpoints.size() - 1;
     }
 }

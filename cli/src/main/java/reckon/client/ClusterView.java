@@ -1,5 +1,9 @@
 package reckon.client;
 
+import reckon.plan.ReckonException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import reckon.net.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +42,8 @@ public record ClusterView(
             boolean blocked) {}
 
     public static ClusterView of(Client client) {
-        List<CompletableFuture<Node>> asked =
-                client.endpoints().stream().map(ClusterView::ask).toList();
+        Map<String, CompletableFuture<Node>> asked = new LinkedHashMap<>();
+        client.endpoints().forEach(endpoint -> asked.put(endpoint.address().toString(), ask(endpoint)));
         JsonNode status = ApiJson.MAPPER.createObjectNode();
         String error = null;
         try {
@@ -47,8 +51,13 @@ public record ClusterView(
         } catch (NoMajorityException e) {
             error = e.getMessage();
         }
+        // After a replacement the ledger has a member that the command may not have been told of.
+        for (JsonNode member : status.path("coordinators")) {
+            asked.computeIfAbsent(
+                    member.path("address").asString(), address -> ask(client.endpointAt(Address.parse(address))));
+        }
         List<Node> nodes = new ArrayList<>();
-        for (CompletableFuture<Node> answer : asked) {
+        for (CompletableFuture<Node> answer : asked.values()) {
             Node own = answer.join();
             Optional<JsonNode> member = status.path("coordinators")
                     .valueStream()
@@ -57,6 +66,10 @@ public record ClusterView(
             boolean leader =
                     member.map(known -> known.path("leader").asBoolean()).orElse(false);
             String id = member.map(known -> known.path("id").asString()).orElse(own.id());
+            if (nodes.stream().anyMatch(node -> node.alive() && node.id().equals(id))) {
+                // It was named by another address than its own.
+                continue;
+            }
             nodes.add(new Node(
                     id,
                     own.role(),
@@ -100,7 +113,7 @@ public record ClusterView(
                 () -> {
                     try {
                         return node(endpoint.call("/v1/node", null, TIMEOUT).body(), "coordinator", true);
-                    } catch (IOException e) {
+                    } catch (IOException | ReckonException e) {
                         return new Node(address, "coordinator", address, null, null, false, false, null, false);
                     }
                 },

@@ -1,5 +1,8 @@
 package reckon.client;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import reckon.plan.ReckonException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,8 +27,16 @@ public final class Endpoint {
     private final Address address;
     private final String token;
     private final @Nullable SSLSocketFactory tls;
+    private final @Nullable Path nodes;
+    private volatile boolean isKnown;
 
     public Endpoint(Address address, Credentials credentials) {
+        this(address, credentials, null);
+    }
+
+    /** @param nodes the folder that must hold the coordinator's own, or null if any will do */
+    Endpoint(Address address, Credentials credentials, @Nullable Path nodes) {
+        this.nodes = nodes;
         this.address = address;
         token = credentials.token();
         tls = Https.isNeeded(address) ? Https.client(credentials).getSocketFactory() : null;
@@ -37,6 +48,32 @@ public final class Endpoint {
 
     /** A POST when there is a body, else a GET. */
     public Response call(String path, @Nullable Object body, Duration timeout) throws IOException {
+        try {
+            if (nodes != null && !isKnown) {
+                requireFolderIn(nodes, timeout);
+            }
+            return send(path, body, timeout);
+        } catch (IOException e) {
+            // The next answer may come from another process.
+            isKnown = false;
+            throw e;
+        }
+    }
+
+    /** A copy of a local cluster's folder has the same ports and the same token. */
+    private void requireFolderIn(Path expected, Duration timeout) throws IOException {
+        Response self = send("/v1/node", null, timeout);
+        Path found = Path.of(self.body().path("dir").asString("")).getParent();
+        if (found != null && !(Files.exists(found) && Files.exists(expected) && Files.isSameFile(found, expected))) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "the cluster in %s answers at %s, and not the one in %s. A copy has the ports of its original, so stop one before you use the other."
+                            .formatted(found.getParent(), address, expected.getParent()));
+        }
+        isKnown = self.status() == 200;
+    }
+
+    private Response send(String path, @Nullable Object body, Duration timeout) throws IOException {
         URI uri = URI.create((tls == null ? "http://" : "https://") + address + path);
         HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
         if (connection instanceof HttpsURLConnection secure) {

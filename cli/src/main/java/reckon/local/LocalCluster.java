@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import reckon.client.Endpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -79,7 +80,7 @@ public final class LocalCluster {
     }
 
     public Client client(Duration patience) {
-        return new Client(layout().coordinators().stream().map(Address::parse).toList(), credentials(), patience);
+        return new Client(layout().coordinators().stream().map(Address::parse).toList(), credentials(), patience, folder.resolve(NodeProcess.FOLDER));
     }
 
     public List<NodeProcess> coordinators() {
@@ -142,6 +143,9 @@ public final class LocalCluster {
             Certificates.create(credentials().folder(), List.of());
         }
         Optional<Layout> stored = storedLayout();
+        if (stored.isPresent()) {
+            refuseIfACopyRuns();
+        }
         if (credentials().needsUpgrade()) {
             // Nodes of the earlier release could not talk to any that start now.
             stored.ifPresent(_ -> stop());
@@ -165,6 +169,17 @@ public final class LocalCluster {
         Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
         startMissing(wrapper);
         new Readiness(this).await();
+    }
+
+    /** Nodes that started now would join that one. */
+    private void refuseIfACopyRuns() {
+        for (Endpoint coordinator : client(Duration.ZERO).endpoints()) {
+            try {
+                var _ = coordinator.call("/v1/node", null, Duration.ofSeconds(1));
+            } catch (IOException down) {
+                // It is about to be started.
+            }
+        }
     }
 
     private List<String> options(NodeProcess node, Layout layout) {

@@ -12,11 +12,13 @@ import java.util.Optional;
 
 /** One node of a local cluster. Its process id and its log lie outside its own folder, which may be wiped. */
 public record NodeProcess(Path cluster, String id, String role) {
+    static final String FOLDER = "nodes";
+
     /** Job control gives the node its own process group, out of reach of the terminal's Ctrl-C and hang-up. */
     private static final String DETACH = "set -m; nohup \"$@\" >>\"$0\" 2>&1 </dev/null & echo $!";
 
     public Path folder() {
-        return cluster.resolve("nodes").resolve(id);
+        return cluster.resolve(FOLDER).resolve(id);
     }
 
     public Path log() {

@@ -1,52 +1,210 @@
 package reckon.raft;
 
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
-import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
 
 /**
- * Finds where a log stops being whole. The library reads each segment up to its damage, and then refuses to start over
- * the gap. Without the segments from there on, the member has an old disk like any other.
+ * Finds the part of the library's folder that is whole: a snapshot that matches its checksum, and the segments that go
+ * on from it without a gap. The library would start over the rest, and then take no entry, or not start at all. Without
+ * the rest, the member has an old disk like any other.
  */
 final class DamagedLog {
-    private DamagedLog() {}
+    private static final TermIndex NOTHING = TermIndex.valueOf(0, -1);
 
-    /** The first segment that is damaged or follows a missing one, and all later ones. A torn tail is no damage. */
-    static List<Path> segmentsToDrop(RaftStorage storage) throws IOException {
-        List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
-        long nextIndex = -1;
-        for (int i = 0; i < segments.size(); i++) {
-            // The name is log_FIRST-LAST, or log_inprogress_FIRST.
-            String[] name = segments.get(i).getPath().getFileName().toString().split("[_.-]");
-            boolean open = name[1].equals("inprogress");
-            long first = Long.parseLong(name[open ? 2 : 1]);
-            long readable = readableEntries(segments.get(i));
-            if ((nextIndex >= 0 && first != nextIndex) || readable < (open ? 0 : Long.parseLong(name[2]) - first + 1)) {
-                return segments.subList(i, segments.size()).stream()
-                        .map(LogSegmentPath::getPath)
-                        .toList();
-            }
-            nextIndex = first + readable;
+    /** @param last of the entries that can be read. A torn tail of the open segment is no damage. */
+    private record Segment(Path file, long first, TermIndex last, boolean isWhole, List<LogEntryProto> memberships) {}
+
+    private final Path current;
+    private final List<Path> unusable = new ArrayList<>();
+    private final TermIndex end;
+
+    /** @param group the folder of the library's one group, which no server may be using */
+    DamagedLog(Path group) throws IOException {
+        current = group.resolve("current");
+        TermIndex snapshot = soundSnapshotIn(group.resolve("sm"));
+        List<Segment> segments = segments();
+        List<Segment> kept = goingOnFrom(snapshot.getIndex(), segments);
+        segments.reversed().stream().filter(one -> !kept.contains(one)).forEach(one -> unusable.add(one.file()));
+        end = Stream.concat(Stream.of(snapshot), kept.stream().map(Segment::last))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        Path membership = current.resolve("raft-meta.conf");
+        if (Files.exists(membership)
+                && !agrees(
+                        membership,
+                        kept,
+                        kept.isEmpty() ? snapshot : kept.getLast().last())) {
+            unusable.add(membership);
         }
-        return List.of();
     }
 
-    /** -1 if the library cannot cope with the damage. */
-    private static long readableEntries(LogSegmentPath segment) throws IOException {
+    /** In an order in which a crash between two leaves nothing that the next look would take for whole. */
+    List<Path> unusable() {
+        return List.copyOf(unusable);
+    }
+
+    /** A member that has forgotten its vote has an old disk too, but its term must not lie before its log's. */
+    void mendTerm() throws IOException {
+        Path file = current.resolve("raft-meta");
+        if (Files.isDirectory(current) && termIn(file) < end.getTerm()) {
+            Properties vote = new Properties();
+            vote.setProperty("term", Long.toString(end.getTerm()));
+            vote.setProperty("votedFor", "");
+            StringWriter text = new StringWriter();
+            vote.store(text, null);
+            MemberFolder.writeDurably(file, text.toString().getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static long termIn(Path file) {
+        try (Reader in = Files.newBufferedReader(file)) {
+            Properties vote = new Properties();
+            vote.load(in);
+            return vote.containsKey("votedFor") ? Long.parseLong(vote.getProperty("term")) : -1;
+        } catch (IOException | IllegalArgumentException e) {
+            return -1;
+        }
+    }
+
+    private TermIndex soundSnapshotIn(Path folder) throws IOException {
+        TermIndex latest = NOTHING;
+        for (Path file : filesIn(folder)) {
+            if (!SimpleStateMachineStorage.SNAPSHOT_REGEX
+                    .matcher(String.valueOf(file.getFileName()))
+                    .matches()) {
+                continue;
+            }
+            TermIndex last = SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile());
+            Path checksum = MD5FileUtil.getDigestFileForFile(file.toFile()).toPath();
+            if (!Files.exists(checksum)) {
+                // The member was killed between the two, and a snapshot appears whole or not at all.
+                var _ = MD5FileUtil.computeAndSaveMd5ForFile(file.toFile());
+            }
+            if (!matchesChecksum(file)) {
+                unusable.addAll(List.of(file, checksum));
+            } else if (last.getIndex() > latest.getIndex()) {
+                latest = last;
+            }
+        }
+        return latest;
+    }
+
+    private static boolean matchesChecksum(Path snapshot) {
         try {
-            return LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
+            return MD5FileUtil.computeMd5ForFile(snapshot.toFile())
+                    .equals(MD5FileUtil.readStoredMd5ForFile(snapshot.toFile()));
+        } catch (IOException | RuntimeException e) {
+            return false;
+        }
+    }
+
+    /** The run of whole segments without a gap that starts no later, and ends no earlier, than the snapshot ends. */
+    private static List<Segment> goingOnFrom(long snapshotIndex, List<Segment> segments) {
+        List<Segment> run = new ArrayList<>();
+        for (Segment segment : segments) {
+            boolean follows =
+                    !run.isEmpty() && segment.first() == run.getLast().last().getIndex() + 1;
+            if (!follows && segment.first() > snapshotIndex + 1) {
+                break;
+            }
+            if (!segment.isWhole()) {
+                continue;
+            }
+            if (!follows) {
+                run.clear();
+            }
+            run.add(segment);
+        }
+        return run.isEmpty() || run.getLast().last().getIndex() < snapshotIndex ? List.of() : run;
+    }
+
+    private List<Segment> segments() throws IOException {
+        List<Segment> segments = new ArrayList<>();
+        for (Path file : filesIn(current)) {
+            LogSegmentPath path = LogSegmentPath.matchLogSegment(file);
+            if (path != null) {
+                segments.add(read(path));
+            }
+        }
+        segments.sort(Comparator.comparingLong(Segment::first));
+        return segments;
+    }
+
+    private static Segment read(LogSegmentPath path) throws IOException {
+        // The name is log_FIRST-LAST, or log_inprogress_FIRST.
+        String[] name = String.valueOf(path.getPath().getFileName()).split("[_.-]");
+        boolean open = name[1].equals("inprogress");
+        long first = Long.parseLong(name[open ? 2 : 1]);
+        List<TermIndex> entries = new ArrayList<>(List.of(TermIndex.valueOf(0, first - 1)));
+        List<LogEntryProto> memberships = new ArrayList<>();
+        boolean isWhole;
+        try {
+            LogSegment.readSegmentFile(
+                    path.getPath().toFile(),
+                    path.getStartEnd(),
                     RatisSettings.LARGEST_ENTRY,
                     CorruptionPolicy.WARN_AND_RETURN,
                     null,
-                    null);
+                    entry -> {
+                        entries.add(TermIndex.valueOf(entry));
+                        if (entry.hasConfigurationEntry()) {
+                            memberships.add(entry);
+                        }
+                    });
+            isWhole = open || entries.getLast().getIndex() == Long.parseLong(name[2]);
         } catch (RuntimeException e) {
-            return -1;
+            isWhole = false;
+        }
+        return new Segment(path.getPath(), first, entries.getLast(), isWhole, memberships);
+    }
+
+    /** The file with the members has no checksum, but is a copy of an entry. */
+    private static boolean agrees(Path membership, List<Segment> segments, TermIndex last) {
+        try {
+            LogEntryProto copy = LogEntryProto.parseFrom(Files.readAllBytes(membership));
+            if (copy.getConfigurationEntry().getPeersCount() == 0 || copy.getIndex() > last.getIndex()) {
+                return false;
+            }
+            return segments.isEmpty()
+                    || copy.getIndex() < segments.getFirst().first()
+                    || segments.stream()
+                            .flatMap(segment -> segment.memberships().stream())
+                            .anyMatch(entry -> entry.getIndex() == copy.getIndex()
+                                    && peersOf(entry).equals(peersOf(copy)));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static List<Object> peersOf(LogEntryProto entry) {
+        RaftConfigurationProto members = entry.getConfigurationEntry();
+        return List.of(Set.copyOf(members.getPeersList()), Set.copyOf(members.getOldPeersList()));
+    }
+
+    private static List<Path> filesIn(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
         }
     }
 }

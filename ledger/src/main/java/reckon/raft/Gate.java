@@ -2,7 +2,13 @@ package reckon.raft;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
@@ -15,7 +21,16 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  */
 final class Gate implements ServerInterceptor {
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final Absentees absentees;
     private volatile boolean open;
+
+    Gate(Absentees absentees) {
+        this.absentees = absentees;
+    }
+
+    Absentees absentees() {
+        return absentees;
+    }
 
     void open() {
         open = true;
@@ -40,10 +55,52 @@ final class Gate implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        if (open || PeerLinks.SERVICE.equals(call.getMethodDescriptor().getServiceName())) {
+        if (PeerLinks.SERVICE.equals(call.getMethodDescriptor().getServiceName())) {
             return next.startCall(call, headers);
+        }
+        if (open) {
+            return new WithoutAbsentees<>(call, next.startCall(call, headers));
         }
         call.close(Status.FAILED_PRECONDITION.withDescription("the member has not joined yet"), new Metadata());
         return new ServerCall.Listener<>() {};
+    }
+
+    /** Each message is looked at, since a stream can be older than the recovery. */
+    private final class WithoutAbsentees<Q> extends SimpleForwardingServerCallListener<Q> {
+        private final ServerCall<Q, ?> call;
+        private boolean refused;
+
+        WithoutAbsentees(ServerCall<Q, ?> call, ServerCall.Listener<Q> library) {
+            super(library);
+            this.call = call;
+        }
+
+        @Override
+        public void onMessage(Q message) {
+            if (!refused && absentees.contains(senderOf(message))) {
+                refused = true;
+                call.close(Status.FAILED_PRECONDITION.withDescription("the sender missed a recovery"), new Metadata());
+            } else if (!refused) {
+                super.onMessage(message);
+            }
+        }
+
+        @Override
+        public void onHalfClose() {
+            if (!refused) {
+                super.onHalfClose();
+            }
+        }
+    }
+
+    private static String senderOf(Object message) {
+        RaftRpcRequestProto request = switch (message) {
+            case AppendEntriesRequestProto entries -> entries.getServerRequest();
+            case RequestVoteRequestProto vote -> vote.getServerRequest();
+            case InstallSnapshotRequestProto snapshot -> snapshot.getServerRequest();
+            case StartLeaderElectionRequestProto election -> election.getServerRequest();
+            default -> RaftRpcRequestProto.getDefaultInstance();
+        };
+        return request.getRequestorId().toStringUtf8();
     }
 }

@@ -2,7 +2,9 @@ package reckon.raft;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
@@ -27,7 +29,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
-/** The library's gRPC transport, except that a member behind its {@link Gate} asks for no votes. Loaded by name. */
+/** The library's gRPC transport, except that a member behind its {@link Gate} asks for no votes, and none talks to its {@link Absentees}. Loaded by name. */
 public final class GatedRpcType implements RpcType {
     static final String GATE_PARAMETER = "reckon.gate";
 
@@ -61,6 +63,10 @@ public final class GatedRpcType implements RpcType {
 
         @Override
         public void run() throws IOException {
+            while (isRunning()
+                    && services().gate().absentees().contains(getFollowerId().toString())) {
+                LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+            }
             Thread watcher =
                     Thread.ofVirtual().start(() -> services().reconnection().watch(getFollower()));
             try {
@@ -87,6 +93,9 @@ public final class GatedRpcType implements RpcType {
                 throw new IOException("this member has not joined yet");
             }
             RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+            if (gate.absentees().contains(voter.toString())) {
+                throw new IOException(voter + " missed a recovery");
+            }
             try {
                 RequestVoteReplyProto vote = plain.requestVote(request);
                 reconnection.answered(voter);

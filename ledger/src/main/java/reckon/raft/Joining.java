@@ -3,12 +3,12 @@ package reckon.raft;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.raft.PeerLinks.Answer;
 import reckon.raft.PeerLinks.Leave;
 import reckon.raft.PeerLinks.Question;
@@ -25,6 +25,8 @@ final class Joining {
     /** Members that are started together come up some seconds apart. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    static final Duration BETWEEN_ROLL_CALLS = Duration.ofSeconds(1);
+
     private static final Standing VOTING = new Standing(Phase.VOTING, "");
     private static final Standing CATCHING_UP = new Standing(Phase.WAITING, "Catching up with the leader");
 
@@ -32,23 +34,26 @@ final class Joining {
     private final PeerLinks links;
     private final Set<Member> known;
     private final long startedNanos = System.nanoTime();
+    private long nextRollCallNanos = System.nanoTime();
     private long catchUpIndex = -1;
-    private boolean superseded;
+    private @Nullable Report better;
 
-    Joining(RaftNode node, PeerLinks links, List<Member> configured) {
+    /** @param known every member that this process has heard of. Others add to it, and so does this. */
+    Joining(RaftNode node, PeerLinks links, Set<Member> known) {
         this.node = node;
         this.links = links;
-        this.known = new LinkedHashSet<>(configured);
+        this.known = known;
     }
 
-    /** Whether the leader's ledger has another id, so that this member's log is of no use. */
-    boolean isSuperseded() {
-        return superseded;
+    /** Present if this member's log is of no use, and it must start again, empty, among that one's members. */
+    Optional<Report> supersededBy() {
+        return Optional.ofNullable(better);
     }
 
     /** Blocks for at most one round of questions. */
     Standing step(boolean forced) {
         if (node.gate().isOpen()) {
+            callTheRoll();
             return node.hasApplied(catchUpIndex) ? VOTING : CATCHING_UP;
         }
         if (!node.hasReplayed()) {
@@ -57,7 +62,9 @@ final class Joining {
         Report own = node.report();
         known.addAll(own.members());
         List<Answer> answers =
-                askAll(links, known, new Question(Wish.JOIN, own)).join();
+                askAll(links, List.copyOf(known), new Question(Wish.JOIN, own)).join();
+        List<Report> reports = reportsOf(own, answers);
+        node.gate().absentees().learnFrom(reports);
         for (Answer answer : answers) {
             if (answer.leave() == Leave.GRANTED) {
                 return joinUnder(answer.report(), own);
@@ -65,8 +72,17 @@ final class Joining {
                 return blocked(RestartRule.notAMember(own.member()));
             }
         }
-        List<Report> reports = reportsOf(own, answers);
-        known.addAll(RestartRule.membersOf(reports));
+        Report highest = RestartRule.highestOf(reports);
+        known.addAll(highest.members());
+        // The library votes only for those whom it takes for members.
+        boolean knowsOtherMembers = (forced || own.lastIndex() < 0)
+                && Report.BY_LOG.compare(highest, own) > 0
+                && highest.members().contains(own.member())
+                && !highest.members().equals(own.members());
+        if (knowsOtherMembers || RestartRule.isSuperseded(own, reports)) {
+            better = highest;
+            return CATCHING_UP;
+        }
         return switch (RestartRule.decide(own.member(), reports, forced)) {
             case Decision.Join _ -> {
                 node.gate().open();
@@ -77,9 +93,21 @@ final class Joining {
         };
     }
 
+    /** A member with an empty folder may not know of this one, and an absentee must learn that it is one. */
+    private void callTheRoll() {
+        if (System.nanoTime() - nextRollCallNanos >= 0) {
+            nextRollCallNanos = System.nanoTime() + BETWEEN_ROLL_CALLS.toNanos();
+            Report own = node.report();
+            var _ = askAll(links, own.members(), new Question(Wish.REPORT, own))
+                    .thenAccept(answers ->
+                            answers.forEach(answer -> node.gate().absentees().saw(answer.report())));
+        }
+    }
+
     private Standing joinUnder(Report leader, Report own) {
-        superseded = !own.ledgerId().isEmpty() && !own.ledgerId().equals(leader.ledgerId());
-        if (!superseded) {
+        if (!own.ledgerId().isEmpty() && !own.ledgerId().equals(leader.ledgerId())) {
+            better = leader;
+        } else {
             catchUpIndex = leader.lastIndex();
             node.gate().open();
         }

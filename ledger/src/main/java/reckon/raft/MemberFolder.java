@@ -2,16 +2,21 @@ package reckon.raft;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.slf4j.LoggerFactory;
 import reckon.ledger.Replica;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
+import tools.jackson.core.JacksonException;
 
 /** One member's folder: a file that says whose it is and in what format, beside the library's log. */
 final class MemberFolder {
@@ -38,7 +43,7 @@ final class MemberFolder {
     }
 
     Label open() throws IOException {
-        if (!Files.exists(labelFile())) {
+        if (!hasLabel()) {
             write(new Label(Replica.FORMAT.version(), id, false));
         }
         var stored = Json.TEXT.readTree(Files.readAllBytes(labelFile()));
@@ -56,6 +61,39 @@ final class MemberFolder {
         return label;
     }
 
+    /** A damaged one is as good as none. That of a later format may have other fields. */
+    private boolean hasLabel() throws IOException {
+        try {
+            var stored = Json.TEXT.readTree(Files.readAllBytes(labelFile()));
+            return stored.path("format").isInt()
+                    && (stored.path("format").asInt() > Replica.FORMAT.version()
+                            || (stored.path("id").isString()
+                                    && stored.path("founder").isBoolean()));
+        } catch (NoSuchFileException | JacksonException e) {
+            return false;
+        }
+    }
+
+    /** Leaves the library a folder that it can start from, unless another process is using it. */
+    void mend(UUID group) throws IOException {
+        Path folder = log().resolve(group.toString());
+        if (!Files.isDirectory(folder)) {
+            return;
+        }
+        try (FileChannel inUse = FileChannel.open(
+                        folder.resolve("in_use.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock lock = inUse.tryLock()) {
+            if (lock == null) {
+                throw new IOException("another process is using " + folder);
+            }
+            DamagedLog damage = new DamagedLog(folder);
+            setAside(damage.unusable());
+            damage.mendTerm();
+        } catch (OverlappingFileLockException e) {
+            throw new IOException(folder + " is still in use", e);
+        }
+    }
+
     /** Keeps the log for the operator, and leaves the member with an empty one. */
     Path setLogAside() throws IOException {
         write(new Label(Replica.FORMAT.version(), id, false));
@@ -65,22 +103,22 @@ final class MemberFolder {
         return aside;
     }
 
-    /** Keeps damaged segments for the operator. The last goes first, so that a crash meanwhile leaves no gap. */
-    void setAside(List<Path> segments) throws IOException {
-        if (segments.isEmpty()) {
+    /** Keeps them for the operator. */
+    private void setAside(List<Path> files) throws IOException {
+        if (files.isEmpty()) {
             return;
         }
         write(new Label(Replica.FORMAT.version(), id, false));
         Path aside = Files.createDirectories(directory.resolve("damaged-" + System.currentTimeMillis()));
-        for (Path segment : segments.reversed()) {
-            Files.move(segment, aside.resolve(segment.getFileName()), StandardCopyOption.ATOMIC_MOVE);
-            sync(Objects.requireNonNull(segment.getParent()));
+        for (Path file : files) {
+            Files.move(file, aside.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            sync(Objects.requireNonNull(file.getParent()));
         }
         LoggerFactory.getLogger(MemberFolder.class)
                 .warn(
-                        "The log is damaged. From {} on it is now in {}",
-                        segments.getFirst().getFileName(),
-                        aside);
+                        "These files of the log are damaged or do not join up, and are now in {}: {}",
+                        aside,
+                        files.stream().map(Path::getFileName).toList());
     }
 
     private Path labelFile() {

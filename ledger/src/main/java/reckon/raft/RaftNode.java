@@ -2,6 +2,7 @@ package reckon.raft;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -45,7 +47,7 @@ final class RaftNode implements AutoCloseable {
 
     private final Member self;
     private final boolean founder;
-    private final Gate gate = new Gate();
+    private final Gate gate;
     private final LedgerMachine machine;
     private final RaftServer server;
     private final RaftServer.Division division;
@@ -53,15 +55,22 @@ final class RaftNode implements AutoCloseable {
     private final Succession succession;
     private final ClientId client = ClientId.randomId();
 
-    RaftNode(LedgerConfig config, MutualTls tls, LedgerMachine.Observer observer, ServerServiceDefinition service)
+    RaftNode(
+            LedgerConfig config,
+            Absentees absentees,
+            MutualTls tls,
+            LedgerMachine.Observer observer,
+            ServerServiceDefinition service)
             throws IOException {
         // The library would end the process when its port is taken.
         ExitUtils.disableSystemExit();
         MemberFolder folder = new MemberFolder(config);
         self = config.self();
+        gate = new Gate(absentees);
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
         folder.open();
-        machine = new LedgerMachine(observer, storage -> folder.setAside(DamagedLog.segmentsToDrop(storage)));
+        folder.mend(GROUP.getUuid());
+        machine = new LedgerMachine(observer, _ -> {});
         RaftProperties properties = RatisSettings.of(self, folder.log());
         Parameters parameters = new Parameters();
         parameters.put(GatedRpcType.GATE_PARAMETER, gate, Gate.class);
@@ -94,6 +103,10 @@ final class RaftNode implements AutoCloseable {
         return failure.getCause() == null ? failure : rootOf(failure.getCause());
     }
 
+    boolean isFounder() {
+        return founder;
+    }
+
     Gate gate() {
         return gate;
     }
@@ -115,11 +128,17 @@ final class RaftNode implements AutoCloseable {
                 last == null ? -1 : last.getTerm(),
                 last == null ? -1 : last.getIndex(),
                 machine.read(view -> view.ledgerId()),
-                members());
+                members(),
+                membersOf(division.getRaftConf().getPreviousPeers()),
+                gate.absentees().ids());
     }
 
     List<Member> members() {
-        return division.getRaftConf().getCurrentPeers().stream()
+        return membersOf(division.getRaftConf().getCurrentPeers());
+    }
+
+    private static List<Member> membersOf(Collection<RaftPeer> peers) {
+        return peers.stream()
                 .map(Member::of)
                 .sorted(Comparator.comparing(Member::id))
                 .toList();

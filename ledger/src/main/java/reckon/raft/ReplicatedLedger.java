@@ -37,14 +37,22 @@ public final class ReplicatedLedger implements AutoCloseable {
     private final Submissions submissions = new Submissions();
     private final Leadership leadership;
     private final Set<Member> invited = ConcurrentHashMap.newKeySet();
+    private final Set<Member> known = ConcurrentHashMap.newKeySet();
+    private final Absentees absentees;
+    private final long startedNanos = System.nanoTime();
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread keeper =
             Thread.ofPlatform().name("ledger-keeper").daemon().unstarted(this::keep);
     private volatile @Nullable RaftNode node;
+    private volatile @Nullable RaftNode dismissed;
+    private volatile List<Member> firstMembers;
     private volatile Standing standing = new Standing(Phase.WAITING, "Starting");
 
     private ReplicatedLedger(LedgerConfig config, LedgerListener listener) throws IOException {
         this.config = config;
+        this.firstMembers = config.members();
+        this.absentees = new Absentees(config.id());
+        known.addAll(config.members());
         this.tls = new MutualTls(config.tls());
         this.links = new PeerLinks(tls.forClient());
         this.leadership = new Leadership(listener, submissions, () -> node);
@@ -95,6 +103,16 @@ public final class ReplicatedLedger implements AutoCloseable {
         return node().leaderId();
     }
 
+    /** The term in which this member believes that it leads, or 0. */
+    public long leadingTerm() {
+        return node().leadingTerm();
+    }
+
+    /** Whether its folder is one that {@link #init} made, so that a ledger without history is new, and not lost. */
+    public boolean isFounder() {
+        return node().isFounder();
+    }
+
     public List<Member> members() {
         return node().members();
     }
@@ -130,11 +148,23 @@ public final class ReplicatedLedger implements AutoCloseable {
      * Entries that only missing disks hold are lost, so the leader must then catch up from the warehouse.
      */
     public CompletableFuture<Void> recover() {
-        Report own = node().report();
-        return Joining.askAll(links, own.members(), new Question(Wish.REPORT, own))
+        // A member that has just started may not yet have heard from one that its options do not name.
+        long waitNanos = startedNanos + Joining.BETWEEN_ROLL_CALLS.multipliedBy(3).toNanos() - System.nanoTime();
+        return CompletableFuture.supplyAsync(() -> node().report(), CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS))
+                .thenCompose(this::recover);
+    }
+
+    private CompletableFuture<Void> recover(Report own) {
+        known.addAll(own.members());
+        return Joining.askAll(links, List.copyOf(known), new Question(Wish.REPORT, own))
                 .thenCompose(answers -> {
-                    List<Report> running = Joining.reportsOf(own, answers);
-                    int majority = own.members().size() / 2 + 1;
+                    List<Report> reports = Joining.reportsOf(own, answers);
+                    List<Member> members = RestartRule.membersOf(reports);
+                    List<Report> running = reports.stream().filter(one -> members.contains(one.member())).toList();
+                    int majority = members.size() / 2 + 1;
+                    if (!members.contains(own.member())) {
+                        return refused(RestartRule.notAMember(own.member()));
+                    }
                     if (running.stream().filter(Report::joined).count() >= majority) {
                         return CompletableFuture.completedFuture(null);
                     }
@@ -143,19 +173,31 @@ public final class ReplicatedLedger implements AutoCloseable {
                                 "Recovery needs %d running coordinators. Start them, with empty folders where their disks are gone."
                                         .formatted(majority));
                     }
+                    absentees.add(members.stream()
+                            .filter(member -> running.stream().noneMatch(one -> one.member().equals(member)))
+                            .map(Member::id)
+                            .toList());
                     leadership.force(own.lastIndex());
-                    return Joining.askAll(links, own.members(), new Question(Wish.FORCE, own))
+                    return Joining.askAll(
+                                    links,
+                                    running.stream().map(Report::member).toList(),
+                                    new Question(Wish.FORCE, node().report()))
                             .thenRun(() -> LOG.warn("Recovering the ledger from {} coordinators", running.size()));
                 });
     }
 
     private CompletableFuture<Answer> answer(Question question) {
+        known.add(question.from().member());
+        absentees.saw(question.from());
         RaftNode current = node;
         if (current == null || !current.hasReplayed()) {
             return CompletableFuture.failedFuture(new IllegalStateException("starting"));
         }
         if (question.wish() == Wish.FORCE) {
+            absentees.add(question.from().absentees());
             leadership.force(current.report().lastIndex());
+        } else if (current.gate().isOpen() && question.from().absentees().contains(config.id())) {
+            dismissed = current;
         }
         if (question.wish() != Wish.JOIN || !leadership.isAnnounced()) {
             return CompletableFuture.completedFuture(new Answer(current.report(), Leave.NONE));
@@ -186,35 +228,61 @@ public final class ReplicatedLedger implements AutoCloseable {
 
     /** Returns false once the ledger is closed. */
     private boolean live(RaftNode current) throws InterruptedException {
+<<<<<<< HEAD
         Joining joining = new Joining(current, links, config.members());
         try (current) {
             while (current.isAlive() && !joining.isSuperseded()) {
                 stand(leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced()))));
+=======
+        Joining joining = new Joining(current, links, known);
+        try {
+            while (current.isAlive() && joining.supersededBy().isEmpty() && !current.equals(dismissed)) {
+                stand(joining.step(leadership.isForced()));
+>>>>>>> 046a185 (Let a coordinator mend its folder, and keep out one that missed a recovery)
                 leadership.check(current);
                 if (standing.phase() == Phase.VOTING) {
                     current.adaptElectionTimeout();
                 }
                 if (isClosedWithin(standing.phase() == Phase.BLOCKED ? TICK.multipliedBy(10) : TICK)) {
+                    end(current);
                     return false;
                 }
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
             LOG.warn("The ledger's server failed", e);
         }
-        leadership.roleChanged();
-        if (joining.isSuperseded()) {
-            setLogAside();
-            return true;
-        }
+        boolean hasFailed = joining.supersededBy().isEmpty() && !current.equals(dismissed);
         String cause = current.machine().failure().map(Throwable::toString).orElse("see the log");
-        stand(new Standing(Phase.STOPPED, "The ledger's server stopped: " + cause));
-        return !isClosedWithin(RESTART_DELAY);
+        stand(
+                hasFailed
+                        ? new Standing(Phase.STOPPED, "The ledger's server stopped: " + cause)
+                        : new Standing(Phase.WAITING, "Starting again, since the others went on without it"));
+        leadership.roleChanged();
+        boolean hasLog = joining.supersededBy().isPresent() && current.report().lastIndex() >= 0;
+        end(current);
+        leadership.roleChanged();
+        joining.supersededBy()
+                .map(Report::members)
+                .filter(members -> members.contains(config.self()))
+                .ifPresent(members -> firstMembers = members);
+        if (hasLog) {
+            setLogAside();
+        }
+        return !isClosedWithin(hasFailed ? RESTART_DELAY : Duration.ZERO);
+    }
+
+    private static void end(RaftNode current) {
+        try {
+            current.close();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The ledger's server did not close in order", e);
+        }
     }
 
     private void setLogAside() {
         try {
             LOG.warn(
-                    "The leader has another ledger. This one's log is now in {}",
+                    "The others have another ledger. This one's log is now in {}",
                     new MemberFolder(config).setLogAside());
         } catch (IOException e) {
             LOG.error("Cannot set the superseded log aside", e);
@@ -233,7 +301,11 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private RaftNode newNode() throws IOException {
+<<<<<<< HEAD
         return new RaftNode(config, tls, leadership, links.service(this::answer));
+=======
+        return new RaftNode(new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()), absentees, tls, leadership, PeerLinks.service(this::answer));
+>>>>>>> 046a185 (Let a coordinator mend its folder, and keep out one that missed a recovery)
     }
 
     private void stand(Standing next) {

@@ -1,7 +1,9 @@
 package reckon.raft;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +42,10 @@ final class RestartRule {
         List<Report> reports =
                 current.stream().filter(one -> members.contains(one.member())).toList();
         int majority = members.size() / 2 + 1;
-        long joined = reports.stream().filter(Report::joined).count();
-        if (joined >= majority) {
+        List<Member> former = highestOf(current).formerMembers();
+        List<Member> joined =
+                reports.stream().filter(Report::joined).map(Report::member).collect(toCollection(ArrayList::new));
+        if (joined.size() >= majority && !lacksMajority(joined, former)) {
             return new Decision.Wait();
         }
         if (reports.size() < (forced ? majority : members.size())) {
@@ -57,16 +61,33 @@ final class RestartRule {
                         .reversed()
                         .thenComparing(one -> one.member().id()))
                 .toList();
-        int rank = waiting.stream().map(Report::member).toList().indexOf(self);
-        return rank < majority - joined || Report.BY_LOG.compare(waiting.get(rank), highest) == 0
-                ? new Decision.Join()
-                : new Decision.Wait();
+        for (Report next : waiting) {
+            if (joined.size() < majority
+                    || Report.BY_LOG.compare(next, highest) == 0
+                    || (former.contains(next.member()) && lacksMajority(joined, former))) {
+                joined.add(next.member());
+            }
+        }
+        return joined.contains(self) ? new Decision.Join() : new Decision.Wait();
+    }
+
+    /** In the middle of a replacement an election needs a majority of the former members too. */
+    private static boolean lacksMajority(List<Member> joined, List<Member> former) {
+        return !former.isEmpty() && joined.stream().filter(former::contains).count() <= former.size() / 2;
     }
 
     /** The members according to the highest log. */
     static List<Member> membersOf(List<Report> reports) {
-        return Collections.max(reports, Report.BY_LOG.thenComparing(Report::lost, Comparator.reverseOrder()))
-                .members();
+        return highestOf(reports).members();
+    }
+
+    static Report highestOf(List<Report> reports) {
+        return Collections.max(
+                withoutSuperseded(reports), Report.BY_LOG.thenComparing(Report::lost, Comparator.reverseOrder()));
+    }
+
+    static boolean isSuperseded(Report own, List<Report> reports) {
+        return !withoutSuperseded(reports).contains(own);
     }
 
     /** A member that missed a recovery may hold a higher log, of a history that the majority has left behind. */
@@ -80,7 +101,7 @@ final class RestartRule {
         return reports.stream()
                 .map(one -> agreed.isEmpty() || one.ledgerId().isEmpty() || agreed.equals(one.ledgerId())
                         ? one
-                        : new Report(one.member(), one.joined(), true, -1, -1, "", one.members()))
+                        : one.withoutLog())
                 .toList();
     }
 

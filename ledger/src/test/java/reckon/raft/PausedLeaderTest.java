@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.ledger.Command;
@@ -38,6 +40,35 @@ class PausedLeaderTest {
                 assertThat(said).noneMatch(line -> line.startsWith("outcome Applied"));
                 cluster.await("it to follow", () -> hasSaid("follows") && hasSaid("while-paused"));
                 assertThat(said).noneMatch(line -> line.contains("server stopped"));
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void leaderThatWasFrozenThroughARecoveryGivesUpItsLog(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            cluster.commit(new Command.StartSeries("old", 1));
+            cluster.stop("c0");
+            Process process = startAsProcess(cluster.config("c0"), 250);
+            try {
+                cluster.await("c0 to join", () -> hasSaid("NoOp"));
+                makeLeader(cluster);
+                signal(process, "STOP");
+                cluster.stop("c1", "c2");
+                cluster.wipe("c1");
+                cluster.wipe("c2");
+                cluster.start("c1", "c2");
+                cluster.running.get("c1").recover().join();
+                cluster.commit(new Command.StartSeries("recovered", 2));
+
+                signal(process, "CONT");
+                cluster.await(
+                        "c0 to set its log aside",
+                        () -> Stream.of(cluster.folder("c0").toFile().list())
+                                .anyMatch(name -> name.startsWith("superseded-")));
+                cluster.assertSeriesEverywhere(Map.of("recovered", 2L));
             } finally {
                 process.destroyForcibly().waitFor();
             }

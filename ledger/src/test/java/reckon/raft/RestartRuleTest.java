@@ -57,6 +57,18 @@ class RestartRuleTest {
     }
 
     @Test
+    void inTheMiddleOfAReplacementAMajorityOfTheFormerMembersJoinsToo() {
+        List<Member> all = members(4);
+        List<Member> former = all.subList(0, 3);
+        List<Member> next = all.subList(1, 4);
+        Report newcomer = new Report(all.get(3), false, false, 1, 9, "id", next, former, List.of());
+        Report leader = new Report(all.get(2), true, false, 1, 9, "id", next, former, List.of());
+        Report lagging = report(all.get(1), false, 8, "id", former);
+        assertThat(RestartRule.decide(lagging.member(), List.of(lagging, leader, newcomer), false))
+                .isInstanceOf(Decision.Join.class);
+    }
+
+    @Test
     void emptyFoldersDoNotFoundALedger() {
         List<Member> members = members(3);
         List<Report> reports =
@@ -78,7 +90,16 @@ class RestartRuleTest {
     }
 
     private static Report report(Member member, boolean joined, long last, String ledgerId, List<Member> members) {
-        return new Report(member, joined, last < 0, last < 0 ? -1 : 1, last, last < 0 ? "" : ledgerId, members);
+        return new Report(
+                member,
+                joined,
+                last < 0,
+                last < 0 ? -1 : 1,
+                last,
+                last < 0 ? "" : ledgerId,
+                members,
+                List.of(),
+                List.of());
     }
 
     private static List<Member> members(int size) {

@@ -13,10 +13,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 
 /** Members come back with current, old and empty disks. No acknowledged entry may be lost without the operator. */
+@Execution(ExecutionMode.CONCURRENT)
 class RestartTest {
     private static final Map<String, Long> BOTH = Map.of("early", 1L, "late", 2L);
 
@@ -154,6 +157,28 @@ class RestartTest {
         cluster.stop(first, leader);
         cluster.commit(new Command.StartSeries("late", 2));
         cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
+    void recoveryGoesOnFromAReplacementThatTheOthersOptionsDoNotName() throws Exception {
+        List<LedgerConfig> stale = List.of(cluster.config(leader), cluster.config(second));
+        cluster.stop(first);
+        Member fresh = TestCluster.newMember("c3");
+        cluster.members.removeIf(member -> member.id().equals(first));
+        cluster.members.add(fresh);
+        cluster.start("c3");
+        cluster.leader().replace(first, fresh).join();
+        cluster.commit(new Command.StartSeries("late", 2));
+        cluster.assertSeriesEverywhere(BOTH);
+
+        cluster.stop(leader, second);
+        cluster.wipe(leader);
+        cluster.wipe(second);
+        stale.forEach(cluster::start);
+        cluster.running.get(second).recover().join();
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(BOTH);
+        assertThat(cluster.leader().members()).isEqualTo(cluster.members);
     }
 
     /** Leaves a backup of the first follower from before the entry, and the second one stopped. */

@@ -90,7 +90,7 @@ final class Admission {
         tickets.add(ticket);
         try {
             Prepared prepared = sparingItsRun(ticket, () -> {
-                ticket.laps.time("warehouse", publisher::requireInStep);
+                ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
                 return prepareBesideCheck(ticket);
             });
             Command.Admit admit = prepared.admit();

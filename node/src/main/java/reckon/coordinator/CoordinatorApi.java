@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.ledger.Reply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -263,7 +264,11 @@ record CoordinatorApi(
                 !request.body().isBlank() && request.bodyAs(Retirement.class).forget();
         leader.publisher().requireInStep();
         Majority majority = services.majority();
-        majority.require(new Command.Retire(request.argument(), forget));
+        if (majority.require(new Command.Retire(request.argument(), forget)) instanceof Reply.Changed(Run before)
+                && before.retention() == Retention.RETIRED) {
+            // A backup may have brought its files back.
+            leader.publisher().audit();
+        }
         Supplier<Optional<Run>> retired = () -> majority.read(view -> view.run(request.argument()))
                 .filter(run -> run.retention() != Retention.RETIRING);
         var _ = services.changes()

@@ -1,7 +1,11 @@
 package reckon.coordinator;
 
-import static java.util.stream.Collectors.toSet;
-
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.warehouse.Contents;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,11 +26,10 @@ import reckon.warehouse.Warehouse;
 
 /**
  * Whether the warehouse is this ledger's own and as far on as it, for one term, and the writes that depend on that.
- * The synchronized methods block on the warehouse; the others never block.
+ * A leader reads the logbook's end, then makes sure of its term, and writes only behind that end. It acts on a run only
+ * after an entry of its own. So the first entry of its successor stops it. The methods that say so never block.
  */
 final class Custody {
-    private static final String RECOVER = "`reckon coordinator recover`";
-
     /** What the last survey found. */
     sealed interface Standing {
         record InStep(Logbook.Entry last) implements Standing {}
@@ -38,30 +41,39 @@ final class Custody {
         record Behind(String problem, Logbook.@Nullable Entry last) implements Standing {}
     }
 
+    private final Services services;
     private final Majority majority;
     private final Warehouse warehouse;
-    private final String address;
     private final Logbook logbook;
     private final MissingRuns missing;
-    private volatile @Nullable Standing standing;
+    private final long term;
+    /** The files in this leader's entries since its last survey, by run id. */
+    private final Map<String, List<OutputFile>> entered = new HashMap<>();
 
-    Custody(Services services, MissingRuns missing) {
+    private volatile @Nullable Standing standing;
+    private volatile SortedMap<String, Long> recordedSeries = Collections.emptySortedMap();
+    private volatile boolean isWritable;
+
+    Custody(Services services, MissingRuns missing, long term) {
+        this.services = services;
         majority = services.majority();
         warehouse = services.warehouse();
-        address = services.warehouseAddress();
         logbook = new Logbook(warehouse);
         this.missing = missing;
+        this.term = term;
     }
 
-    /** Empty until the first survey has ended. */
+    /** Empty until the first survey has ended. Never blocks. */
     Optional<Standing> standing() {
         return Optional.ofNullable(standing);
     }
 
+    /** Never blocks. */
     boolean isInStep() {
         return standing instanceof Standing.InStep;
     }
 
+    /** Never blocks. */
     Optional<String> problem() {
         return switch (standing) {
             case null -> Optional.empty();
@@ -71,7 +83,7 @@ final class Custody {
         };
     }
 
-    /** What a worker has to see. Before a recovery that is the warehouse which the ledger is about to take over. */
+    /** What a worker has to see. Before a recovery that is the warehouse which the ledger is about to take over. Never blocks. */
     Optional<WarehouseMark> mark() {
         return majority.read(LedgerView::warehouse)
                 .or(() -> standing instanceof Standing.Behind behind
@@ -79,161 +91,129 @@ final class Custody {
                         : Optional.empty());
     }
 
-    /** Returns whether the two are in step. While they stay so it takes two small requests. */
+    /** Whether the run's numbers would outlast the loss of the ledger. Never blocks. */
+    boolean hasNumbersOf(Run run) {
+        SortedMap<String, Long> ends = recordedSeries;
+        return run.result().drawn().entrySet().stream()
+                .allMatch(drawn -> drawn.getValue().last() <= ends.getOrDefault(drawn.getKey(), -1L));
+    }
+
+    /** Returns whether the two are in step. While they stay so it takes three small requests. */
     synchronized boolean verify() {
-        if (!(standing instanceof Standing.InStep(Logbook.Entry last) && logbook.endsAt(last.mark()))) {
-            standing = survey();
+        if (!(standing instanceof Standing.InStep(Logbook.Entry last) && logbook.endsAt(last))) {
+            survey();
         }
         return isInStep();
     }
 
-    /** The ledger is read before the warehouse for what that must have, and after it for what the ledger must have. */
-    private Standing survey() {
-        WarehouseMark known = majority.read(LedgerView::warehouse).orElse(null);
-        Logbook.Entry last = logbook.last().orElse(null);
-        if (last != null && known != null && last.mark().epoch() == known.epoch()) {
-            finishVoiding(last);
+    /** As {@link #verify}, and with one listing more it notices runs that were put there past the logbook. */
+    boolean verifyWithPlaces() {
+        if (verify()) {
+            Contents others = warehouse.placesBeyond(Survey.keysTaken(majority.read(LedgerView::runs)));
+            if (majority.read(view -> Survey.newsIn(others, List.of(), Collections.emptySortedMap(), view))
+                    .isPresent()) {
+                survey();
+            }
         }
-        List<Receipt> receipts = new ArrayList<>(missing.audit());
-        Optional<String> unseen = unlessSeen(known, last, receipts);
-        if (unseen.isPresent()) {
-            return new Standing.Unseen(unseen.get());
-        }
-        warehouse.checkWritable();
-        if (last != null && known != null && last.mark().epoch() > known.epoch()) {
-            return new Standing.Behind(
-                    ("the warehouse was taken over by a recovery (epoch %d, and this ledger has %d), so this ledger"
-                                    + " publishes nothing more. Use the recovered coordinators and stop these. If"
-                                    + " there are no others, run %s")
-                            .formatted(last.mark().epoch(), known.epoch(), RECOVER),
-                    last);
-        }
-        Optional.ofNullable(last).map(Logbook.Entry::run).ifPresent(receipts::add);
-        Optional<String> news = newsIn(receipts, last);
-        if (news.isPresent()) {
-            return new Standing.Behind(
-                    "the warehouse holds %s; %s catches the ledger up".formatted(news.get(), RECOVER), last);
-        }
-        return last != null && known != null ? new Standing.InStep(last) : claim(last);
+        return isInStep();
     }
 
-    private Optional<String> unlessSeen(
-            @Nullable WarehouseMark known, Logbook.@Nullable Entry last, List<Receipt> receipts) {
-        String wayOn = ". Mount or restore the right one. If it is lost for good, run `reckon coordinator recover"
-                + " --accept-loss`";
-        if (known == null) {
-            // A warehouse of stored format 1 has no identity, and its owner could delete runs by hand, but not all.
-            return last == null && !missing.keys().isEmpty() && receipts.isEmpty()
-                    ? Optional.of("the warehouse %s lacks every published run, such as '%s'%s"
-                            .formatted(address, missing.keys().getLast(), wayOn))
-                    : Optional.empty();
+    /** Reads every manifest, and holds up no publication unless something is wrong. Empty if something is. */
+    Optional<Survey> audit() {
+        Survey survey = Survey.take(services, missing);
+        if (survey.objection().isEmpty()) {
+            return Optional.of(survey);
         }
-        if (last != null
-                && last.mark().warehouseId().equals(known.warehouseId())
-                && last.mark().epoch() >= known.epoch()
-                && last.mark().entry() >= known.entry()) {
-            return Optional.empty();
-        }
-        String lacks = missing.keys().isEmpty()
-                ? ""
-                : ", and lacks run '" + missing.keys().getLast() + "'";
-        return Optional.of("the warehouse %s %s%s%s".formatted(address, logbook.describeAgainst(known), lacks, wayOn));
+        survey();
+        return Optional.empty();
     }
 
-    private Optional<String> newsIn(List<Receipt> receipts, Logbook.@Nullable Entry last) {
-        SortedMap<String, Long> series = majority.read(LedgerView::series);
-        return majority.read(view -> view.unknownOf(receipts)).stream()
-                .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")
-                .findFirst()
-                .or(() -> Optional.ofNullable(last).stream()
-                        .flatMap(entry -> entry.series().entrySet().stream())
-                        .filter(end -> end.getValue() > series.getOrDefault(end.getKey(), -1L))
-                        .map(end -> "numbers that this ledger does not know, of series '" + end.getKey() + "'")
-                        .findFirst());
+    /** Apart from the survey, since a full warehouse can still be read, and its runs retired. */
+    void requireWritable() {
+        if (!isWritable) {
+            warehouse.checkWritable();
+            isWritable = true;
+        }
+    }
+
+    private synchronized void survey() {
+        Survey survey = Survey.take(services, missing);
+        // A leader that was deposed would take its successor's entries for its own, and its runs for unknown ones.
+        majority.requireTerm(term);
+        WarehouseMark known = survey.known();
+        Logbook.Entry last = survey.logbook().last();
+        if (known != null && last != null && last.mark().epoch() == known.epoch()) {
+            survey.logbook().entries().forEach(this::finishVoiding);
+        }
+        entered.clear();
+        recordedSeries = survey.logbook().series();
+        standing = survey.objection()
+                .orElseGet(() -> last != null && known != null ? new Standing.InStep(last) : claim(survey.logbook()));
+        services.changes().signal();
     }
 
     /** A ledger without a warehouse takes one that is nobody's, or that an earlier leader of its own took for it. */
-    private Standing claim(Logbook.@Nullable Entry last) {
-        String ledgerId = majority.readFresh(LedgerView::ledgerId);
+    private Standing claim(Logbook.Reading found) {
+        String ledgerId = majority.read(LedgerView::ledgerId);
+        Logbook.Entry last = found.last();
         if (last != null && !last.ledgerId().equals(ledgerId)) {
             return new Standing.Behind(
                     "the warehouse belongs to another ledger; %s takes it over, and that one publishes nothing more"
-                            .formatted(RECOVER),
+                            .formatted(Survey.RECOVER),
                     last);
         }
-        return Optional.ofNullable(last)
-                .or(() -> logbook.takeOver(null, null, ledgerId, majority.read(LedgerView::series)))
-                .<Standing>map(this::bind)
-                .orElseGet(this::survey);
+        requireWritable();
+        Optional<Logbook.Entry> own = Optional.ofNullable(last)
+                .or(() -> logbook.takeOver(found, null, ledgerId, majority.read(LedgerView::series)));
+        if (own.isEmpty()) {
+            survey();
+            return Objects.requireNonNull(standing);
+        }
+        majority.require(new Command.Bind(own.get().mark(), own.get().series()));
+        return endingAt(own.get());
     }
 
-    private Standing.InStep bind(Logbook.Entry entry) {
-        majority.require(new Command.Bind(entry.mark(), entry.series()));
+    private Standing endingAt(Logbook.Entry entry) {
+        recordedSeries = entry.series();
         return new Standing.InStep(entry);
     }
 
-    /**
-     * Fences out every other ledger, and only then learns what they have published. Returns how many runs that were.
-     *
-     * @param acceptLoss also if the warehouse is empty, or an older copy
-     */
+    /** Returns how many runs the ledger has learnt. */
     synchronized int recover(boolean acceptLoss) {
-        if (!verify() && standing instanceof Standing.Unseen unseen && !acceptLoss) {
-            throw new ReckonException(ReckonException.Kind.DATA, unseen.problem());
-        }
-        WarehouseMark known = majority.readFresh(LedgerView::warehouse).orElse(null);
-        if (known != null && !logbook.identity().orElse(known.warehouseId()).equals(known.warehouseId())) {
-            throw new ReckonException(
-                    ReckonException.Kind.DATA, address + " is another cluster's warehouse. Give this one its own.");
-        }
-        var _ = receiptsToLearn(logbook.last().orElse(null));
-        Optional<Logbook.Entry> taken = Optional.empty();
-        while (taken.isEmpty()) {
-            taken = logbook.takeOver(
-                    logbook.last().orElse(null),
-                    known,
-                    majority.readFresh(LedgerView::ledgerId),
-                    majority.read(LedgerView::series));
-        }
-        List<Receipt> unknown = receiptsToLearn(taken.get());
-        majority.require(new Command.CatchUp(unknown));
-        standing = bind(taken.get());
-        var _ = missing.audit();
-        return unknown.stream().map(Receipt::runId).collect(toSet()).size();
+        var _ = verify();
+        int learnt = new Recovery(services, term).perform(Survey.take(services, missing), acceptLoss);
+        survey();
+        return learnt;
     }
 
-    /** Fails if this ledger has committed a run whose numbers another may have given out since. */
-    private List<Receipt> receiptsToLearn(Logbook.@Nullable Entry last) {
-        List<Receipt> receipts = new ArrayList<>(logbook.receipts());
-        receipts.addAll(warehouse.receipts());
-        Set<String> recorded = receipts.stream().map(Receipt::runId).collect(toSet());
-        Optional<Receipt> stranded = majority.read(LedgerView::unpublished).stream()
-                .map(Publication::receipt)
-                .filter(receipt -> !recorded.contains(receipt.runId()))
-                .findFirst();
-        if (stranded.isPresent() && newsIn(receipts, last).isPresent()) {
-            throw new ReckonException(
-                    ReckonException.Kind.DATA,
-                    ("This ledger has committed run '%s', and another has used the warehouse since, perhaps with the same"
-                                    + " numbers. Stop these coordinators, and recover those others or new ones.")
-                            .formatted(stranded.get().key()));
+    /** Gives a committed run its entry, even if it has to wait for its turn. Returns false if another writer came first. */
+    synchronized boolean enter(Publication run) {
+        if (!isEntered(run) && isCommitted(run) && append(run.receipt().seriesEnds(), run).isPresent()) {
+            entered.put(run.receipt().runId(), run.files());
+            services.changes().signal();
         }
-        return majority.read(view -> view.unknownOf(receipts)).stream()
-                .distinct()
-                .toList();
+        return isEntered(run);
     }
 
-    /** Makes a run visible. Empty if another writer came first. */
-    synchronized Optional<WarehouseMark> record(Publication run) {
-        // It may have been made void since the caller read it.
-        if (majority.read(view -> view.runById(run.receipt().runId()))
-                .filter(now -> now.state().isCommitted())
-                .isEmpty()) {
+    /** Makes a run visible. Empty unless it is entered. */
+    synchronized Optional<WarehouseMark> publish(Publication run) {
+        if (!(standing instanceof Standing.InStep(Logbook.Entry last) && isEntered(run) && isCommitted(run))) {
             return Optional.empty();
         }
-        Optional<Logbook.Entry> entry = append(run.receipt().seriesEnds(), run);
-        entry.ifPresent(own -> logbook.finish(own, run));
-        return entry.map(Logbook.Entry::mark);
+        warehouse.publish(run);
+        entered.remove(run.receipt().runId());
+        return Optional.of(last.mark());
+    }
+
+    private boolean isEntered(Publication run) {
+        return run.files().equals(entered.get(run.receipt().runId()));
+    }
+
+    /** It may have been made void since the caller read it. */
+    private boolean isCommitted(Publication run) {
+        return majority.read(view -> view.runById(run.receipt().runId()))
+                .filter(now -> now.state().isCommitted())
+                .isPresent();
     }
 
     /** Writes down the series that were started and that no run has followed. Returns whether all are there. */
@@ -256,30 +236,31 @@ final class Custody {
             return Optional.empty();
         }
         Optional<Logbook.Entry> entry = logbook.append(last, series, run);
-        // An earlier leader of this ledger may have come first, and then the ledger still owns the warehouse.
-        standing = entry.<Standing>map(Standing.InStep::new).orElseGet(this::survey);
+        if (entry.isPresent()) {
+            standing = endingAt(entry.get());
+        } else {
+            // An earlier leader of this ledger may have come first, and then the ledger still owns the warehouse.
+            survey();
+        }
         return entry;
     }
 
     /** The warehouse has it first, so a leader can die before the ledger does. */
-    private void finishVoiding(Logbook.Entry last) {
-        Receipt run = last.run();
+    private void finishVoiding(Logbook.Entry entry) {
+        Receipt run = entry.run();
         if (run != null
                 && run.retention() == Retention.VOID
                 && majority.read(view -> view.runById(run.runId()))
                         .filter(own -> own.state() == Run.State.COMMITTED)
                         .isPresent()) {
-            logbook.finish(last, new Publication(run, List.of()));
-            majority.require(new Command.MarkVoid(run.runId(), last.mark()));
+            warehouse.retire(run);
+            majority.require(new Command.MarkVoid(run.runId(), entry.mark()));
         }
     }
 
     /** Gives up the first of the committed runs, unless it is visible. */
     synchronized void makeVoid(Receipt receipt) {
-        if (warehouse
-                .find(receipt.key())
-                .filter(run -> run.receipt().runId().equals(receipt.runId()))
-                .isPresent()) {
+        if (warehouse.shows(receipt)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "Run '" + receipt.key() + "' is visible, and stays.");
         }
         try {

@@ -7,28 +7,28 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes waste and looks for missing runs. Listing a store can take seconds, which no publication should wait for. */
+/** Deletes waste and audits the warehouse. Listing a store can take seconds, which no publication should wait for. */
 final class Housekeeping implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
-    /** Looking for missing runs reads every manifest, and may take a hundredth of the time. */
+    /** An audit reads every manifest, and may take a hundredth of the time. */
     private static final int IDLE_FACTOR = 100;
 
     private final ScheduledExecutorService thread = Threads.single("housekeeping");
     private final Services services;
-    private final MissingRuns missing;
+    private final Custody custody;
     private long nextAuditNanos = System.nanoTime();
 
-    Housekeeping(Services services, MissingRuns missing) {
+    Housekeeping(Services services, Custody custody) {
         this.services = services;
-        this.missing = missing;
+        this.custody = custody;
     }
 
-    void start(HangWatch hangs, BooleanSupplier isInStep) {
+    void start(HangWatch hangs) {
         Runnable round = () -> {
             try {
-                if (isInStep.getAsBoolean()) {
+                if (custody.isInStep()) {
                     hangs.watch(this::work);
                 }
             } catch (RuntimeException e) {
@@ -39,11 +39,23 @@ final class Housekeeping implements AutoCloseable {
     }
 
     private void work() {
-        services.warehouse().collect(runId -> services.majority().read(view -> view.fateOf(runId)));
         long startNanos = System.nanoTime();
         if (startNanos - nextAuditNanos >= 0) {
-            var _ = missing.audit();
+            audit();
             nextAuditNanos = startNanos + IDLE_FACTOR * (System.nanoTime() - startNanos);
+        }
+        collect();
+    }
+
+    /** For any thread. Blocks. */
+    void audit() {
+        custody.audit().ifPresent(new Retiring(services.majority(), services.warehouse(), custody)::repeatUndone);
+    }
+
+    /** For any thread. Blocks. */
+    void collect() {
+        if (custody.isInStep()) {
+            services.warehouse().collect(runId -> services.majority().read(view -> view.fateOf(runId)));
         }
     }
 

@@ -49,6 +49,14 @@ final class Majority {
         return read(query);
     }
 
+    /** Fails unless this coordinator has led in that term until now. Blocks. */
+    void requireTerm(long term) {
+        apply(new Command.NoOp());
+        if (ledger.leadingTerm() != term) {
+            throw notLeader();
+        }
+    }
+
     CompletableFuture<Outcome> submit(Command command) {
         return ledger.submit(command, TIMEOUT);
     }

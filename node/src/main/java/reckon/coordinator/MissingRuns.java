@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import static java.util.stream.Collectors.toSet;
 
+import reckon.warehouse.Contents;
 import java.util.List;
 import java.util.Set;
 import reckon.ledger.Run;
@@ -10,32 +11,20 @@ import reckon.plan.Retention;
 
 /** The runs that the ledger has published and the warehouse does not have. Safe for any thread. */
 final class MissingRuns {
-    private final Services services;
     private volatile List<String> keys = List.of();
 
-    MissingRuns(Services services) {
-        this.services = services;
-    }
-
-    /** Compares the two, and returns the warehouse's receipts. Blocks. */
-    List<Receipt> audit() {
-        List<Run> published = services.majority().read(view -> view.published().all()).stream()
-                .filter(MissingRuns::hasFiles)
-                .toList();
-        List<Receipt> receipts = services.warehouse().receipts();
-        Set<String> present = receipts.stream().map(Receipt::runId).collect(toSet());
-        keys = published.stream()
-                .filter(run -> !present.contains(run.id()))
+    /** @param runs the ledger's, from before the contents were read */
+    List<String> compare(List<Run> runs, Contents contents) {
+        Set<String> present = contents.receipts().stream().map(Receipt::runId).collect(toSet());
+        List<String> missing = runs.stream()
+                .filter(run -> hasFiles(run) && !present.contains(run.id()))
                 .map(Run::key)
                 .toList();
-        return receipts;
+        keys = missing;
+        return missing;
     }
 
-    /** As of the last audit, oldest first. */
-    List<String> keys() {
-        return keys;
-    }
-
+    /** As of the last comparison. */
     boolean contains(Run run) {
         return hasFiles(run) && keys.contains(run.key());
     }

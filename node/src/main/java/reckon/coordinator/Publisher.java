@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import reckon.ledger.Run;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ final class Publisher implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
+    private static final Duration LONGEST_ENTRY = Duration.ofSeconds(5);
     private static final String NO_ANSWER = "the warehouse does not answer";
 
     private final Majority majority;
@@ -43,6 +45,7 @@ final class Publisher implements AutoCloseable {
     private final Housekeeping housekeeping;
     private final HangWatch hangs;
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
+    private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
     private final Confirmations confirmations = new Confirmations(System::nanoTime);
     private final MissingRuns missingRuns;
     private final Custody custody;
@@ -58,16 +61,16 @@ final class Publisher implements AutoCloseable {
         warehouse = services.warehouse();
         changes = services.changes();
         this.term = term;
-        missingRuns = new MissingRuns(services);
-        custody = new Custody(services, missingRuns);
-        housekeeping = new Housekeeping(services, missingRuns);
+        missingRuns = new MissingRuns();
+        custody = new Custody(services, missingRuns, term);
+        housekeeping = new Housekeeping(services, custody);
         hangs = new HangWatch(HAND_OVER_AFTER, () -> warehouse.records().exists("probe"), this::onHang);
     }
 
     void start() {
         hangs.start();
         var _ = thread.scheduleWithFixedDelay(this::work, 0, RETRY.toMillis(), TimeUnit.MILLISECONDS);
-        housekeeping.start(hangs, this::isInStep);
+        housekeeping.start(hangs);
     }
 
     /** To be called when a run may have been committed. */
@@ -92,12 +95,52 @@ final class Publisher implements AutoCloseable {
         }
     }
 
-    /** Blocks. It also looks whether the warehouse is still this ledger's. */
+    /** As {@link #requireInStep()}, but what lies in the key's own place is named first. */
+    void requireInStep(String key) {
+        if (custody.standing().orElse(null) instanceof Custody.Standing.Behind) {
+            checkPlaceOf(key);
+        }
+        requireInStep();
+    }
+
+    /** Blocks. It also looks whether the warehouse is still this ledger's, and takes writes. */
     void checkPlaceOf(String key) {
         withinTerm(() -> {
-            verify();
-            warehouse.checkPlaceOf(key);
+            boolean isInStep = custody.verifyWithPlaces();
+            if (!(custody.standing().orElse(null) instanceof Custody.Standing.Unseen)) {
+                warehouse.checkPlaceOf(key);
+            }
+            if (!isInStep) {
+                requireInStep();
+            }
+            custody.requireWritable();
         });
+    }
+
+    /** Returns how many runs the ledger has learnt. Blocks. */
+    int recover(boolean acceptLoss) {
+        int learnt = custody.recover(acceptLoss);
+        housekeeping.collect();
+        return learnt;
+    }
+
+    /** Blocks. */
+    void audit() {
+        housekeeping.audit();
+    }
+
+    /** Whether a committed run's numbers may be shown, since no recovery could give them out again. Blocks for a moment. */
+    boolean awaitNumbersOf(Run run) {
+        if (!custody.hasNumbersOf(run)) {
+            long sinceNanos = askedAtNanos.computeIfAbsent(run.id(), _ -> System.nanoTime());
+            var _ = changes.await(
+                    LONGEST_ENTRY.minusNanos(System.nanoTime() - sinceNanos),
+                    () -> custody.hasNumbersOf(run) || isClosed());
+        }
+        if (isClosed() && !custody.hasNumbersOf(run)) {
+            throw majority.notLeader();
+        }
+        return custody.hasNumbersOf(run);
     }
 
     /**
@@ -111,7 +154,7 @@ final class Publisher implements AutoCloseable {
                 && majority.read(view -> view.execution(runId)).isPresent()) {
             try {
                 hangs.watch(() -> {
-                    if (custody.verify()) {
+                    if (custody.verifyWithPlaces()) {
                         missing.set(warehouse.missing(runId, files));
                     }
                 });
@@ -121,7 +164,7 @@ final class Publisher implements AutoCloseable {
                 }
                 onFailure(e);
             } catch (NotLeaderException e) {
-                onFailure(e);
+                LOG.debug("The warehouse is looked at again if the term goes on", e);
             }
             var _ = changes.await(BETWEEN_LOOKS, () -> missing.get() != null || isClosed());
         }
@@ -247,12 +290,17 @@ final class Publisher implements AutoCloseable {
             nextLookNanos = System.nanoTime()
                     + Math.max(BETWEEN_LOOKS.toNanos(), isInStep() ? 0 : System.nanoTime() - startNanos);
         }
-        boolean allVisible = isInStep() && waiting.stream().allMatch(this::publish);
+        boolean allVisible = isInStep()
+                && waiting.stream().allMatch(custody::enter)
+                && waiting.stream().allMatch(this::publish);
         if (allVisible) {
             lostFiles = null;
         }
         if (looks) {
             var _ = custody.recordNewSeries();
+            if (isInStep()) {
+                custody.requireWritable();
+            }
             trouble = null;
             lastSuccessNanos = System.nanoTime();
         }
@@ -269,18 +317,20 @@ final class Publisher implements AutoCloseable {
         if (!isFresh && lost != null && !lost.isWorthALook()) {
             return false;
         }
-        if (!isFresh && warehouse.find(receipt.key()).isEmpty()) {
-            List<OutputFile> missing = warehouse.missing(receipt.runId(), publication.files());
-            if (!missing.isEmpty() && custody.verify()) {
+        if (!isFresh) {
+            List<OutputFile> missing =
+                    warehouse.shows(receipt) ? List.of() : warehouse.missing(receipt.runId(), publication.files());
+            if (!custody.verify()) {
+                return false;
+            }
+            if (!missing.isEmpty()) {
                 lost = lost == null ? new LostFiles(majority, term, receipt) : lost;
                 lostFiles = lost;
                 lost.found(missing);
-            }
-            if (!missing.isEmpty()) {
                 return false;
             }
         }
-        Optional<WarehouseMark> mark = custody.record(publication);
+        Optional<WarehouseMark> mark = custody.publish(publication);
         if (mark.isPresent()) {
             visibleAtMillis.put(receipt.runId(), System.currentTimeMillis());
             changes.signal();
@@ -304,6 +354,9 @@ final class Publisher implements AutoCloseable {
     }
 
     private void onFailure(RuntimeException failure) {
+        if (failure instanceof NotLeaderException) {
+            return;
+        }
         if (trouble == null) {
             LOG.warn("The warehouse fails", failure);
         }

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import java.util.SortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +36,8 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
 
     private record CatchUp(@Nullable Boolean acceptLoss) {}
 
+    private record CaughtUp(int learntRuns, SortedMap<String, Long> series) {}
+
     List<Route> routes() {
         return List.of(
                 Route.post(
@@ -44,14 +47,14 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                         _ -> Optional.of(await(services.majority().ledger().recover()))),
                 Route.post(
                         "/v1/coordinators/catch-up",
-                        request -> Optional.of(Map.of("learnt_runs", catchUp(request.bodyAs(CatchUp.class))))),
+                        request -> Optional.of(catchUp(request.bodyAs(CatchUp.class)))),
                 Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())));
     }
 
-    private int catchUp(CatchUp request) {
-        int learnt = leadership.get().publisher().custody().recover(Boolean.TRUE.equals(request.acceptLoss()));
+    private CaughtUp catchUp(CatchUp request) {
+        int learnt = leadership.get().publisher().recover(Boolean.TRUE.equals(request.acceptLoss()));
         services.changes().signal();
-        return learnt;
+        return new CaughtUp(learnt, services.majority().read(LedgerView::series));
     }
 
     private Optional<RunStatus> makeVoid(Leadership leader, String key) {

@@ -1,5 +1,13 @@
 package reckon.coordinator;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import reckon.plan.ReckonException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,7 +20,7 @@ import reckon.plan.Retention;
 import reckon.warehouse.Warehouse;
 
 /** Deletes the files of a retired run once no run is reading them, and leaves its record in the warehouse. */
-record Retiring(Majority majority, Warehouse warehouse) implements Chores.Chore {
+record Retiring(Majority majority, Warehouse warehouse, Custody custody) implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
         return view.published().all().stream()
@@ -35,16 +43,41 @@ record Retiring(Majority majority, Warehouse warehouse) implements Chores.Chore 
 
     @Override
     public void perform(Run run) {
-        Receipt receipt = warehouse
-                .find(run.key())
-                .map(Warehouse.Published::receipt)
-                .filter(found -> found.runId().equals(run.id()))
-                .orElseGet(() -> fromLedger(run));
-        warehouse.retire(receipt.with(Retention.RETIRED));
+        if (!custody.verify()) {
+            throw new ReckonException(ReckonException.Kind.DATA, custody.problem().orElse("the warehouse is not in step"));
+        }
+        delete(run, Retention.RETIRED);
         majority.require(new Command.MarkRetired(run.id()));
     }
 
-    /** For a run whose manifest is lost. */
+    /** A restored backup, or a write that lands late, can bring a retired or void run back, or take its record away. */
+    void repeatUndone(Survey survey) {
+        Map<String, Set<Retention>> found = survey.contents().receipts().stream()
+                .collect(groupingBy(Receipt::runId, mapping(Receipt::retention, toSet())));
+        for (Run run : survey.runs()) {
+            if ((run.retention() == Retention.RETIRED || run.retention() == Retention.VOID)
+                    && !Set.of(run.retention()).equals(found.get(run.id()))) {
+                delete(run, run.retention());
+            }
+        }
+    }
+
+    private void delete(Run run, Retention retention) {
+        warehouse.retire(fromManifest(run).orElseGet(() -> fromLedger(run)).with(retention));
+    }
+
+    private Optional<Receipt> fromManifest(Run run) {
+        try {
+            return warehouse
+                    .find(run.key())
+                    .map(Warehouse.Published::receipt)
+                    .filter(found -> found.runId().equals(run.id()));
+        } catch (ReckonException unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    /** For a run whose manifest is lost or damaged. */
     private Receipt fromLedger(Run run) {
         SortedMap<String, Long> ends = new TreeMap<>();
         run.result().drawn().forEach((series, numbers) -> ends.put(series, numbers.last()));

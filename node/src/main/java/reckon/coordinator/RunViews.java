@@ -33,6 +33,7 @@ record RunViews(
     /** A run is called published only once the ledger has noted that, so that no later leader takes it back. */
     RunStatus status(Run run) {
         Run.State state = run.state();
+        boolean showsNumbers = state != Run.State.COMMITTED || publisher.awaitNumbersOf(run);
         boolean isMissing = publisher.missingRuns().contains(run);
         Optional<SchedulerHost.Progress> progress =
                 state == Run.State.RUNNING ? scheduler.progress(run.id()) : Optional.empty();
@@ -48,7 +49,9 @@ record RunViews(
                 state.isCommitted()
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
-                waitingFor(run, state, progress),
+                showsNumbers
+                        ? waitingFor(run, state, progress)
+                        : "the warehouse to record its numbers" + publisher.problem().map(": "::concat).orElse(""),
                 isMissing ? missing(run) : errorOf(run),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())
@@ -62,7 +65,7 @@ record RunViews(
                                 .plusMillis((long) (1000 * known.secondsLeft()))
                                 .toString())
                         .orElse(null),
-                series,
+                showsNumbers ? series : new TreeMap<>(),
                 run.rounds(),
                 run.logEntries(),
                 run.profile().replaces(),
@@ -92,7 +95,7 @@ record RunViews(
     }
 
     private String missing(Run run) {
-        return "It was published, but %s is gone. Restore it, or give the run up with `reckon retire %s --forget`."
+        return "It was published, but %s is gone or damaged. Restore it, or give the run up with `reckon retire %s --forget`."
                 .formatted(services.warehouse().locationOf(run.key()), run.key());
     }
 

@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.util.Collection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystemException;
@@ -68,7 +69,8 @@ final class FolderWarehouse implements Warehouse {
         Receipt receipt = publication.receipt();
         Path target = layout.run(receipt.key());
         try {
-            if (read(target, false).isEmpty()) {
+            Optional<Manifest> found = read(target, false);
+            if (found.isEmpty() || (isPartial(target, receipt) && missing(receipt.runId(), publication.files()).isEmpty())) {
                 draftAndRename(publication, target);
             }
             read(target, false)
@@ -90,9 +92,12 @@ final class FolderWarehouse implements Warehouse {
             disk.createFolders(draft);
             fill(draft, staged, publication);
             requireWhole(draft, publication);
+            if (isPartial(target, publication.receipt())) {
+                disk.rename(target, staged.resolve("partial-" + Names.unique()));
+            }
             disk.rename(draft, target);
         } catch (IOException e) {
-            boolean overtaken = read(target, false).isPresent();
+            boolean overtaken = read(target, false).isPresent() && !isPartial(target, publication.receipt());
             disk.deleteTree(draft);
             if (!overtaken) {
                 throw e;
@@ -112,12 +117,37 @@ final class FolderWarehouse implements Warehouse {
         }
     }
 
-    /** @param withoutManifest the answer for a folder that has none */
+    /** A publisher that died before it could take a draft back leaves such a run. */
+    private boolean isPartial(Path place, Receipt receipt) throws IOException {
+        return holds(place, receipt, false) && !shows(receipt);
+    }
+
+    @Override
+    public boolean shows(Receipt receipt) {
+        Path place = layout.run(receipt.key());
+        try {
+            Optional<Manifest> manifest = holds(place, receipt, false) ? read(place, true) : Optional.empty();
+            for (OutputFile file : manifest.map(Manifest::files).orElse(List.of())) {
+                if (!hasSize(place.resolve(file.location()), file.bytes())) {
+                    return false;
+                }
+            }
+            return manifest.isPresent();
+        } catch (IOException e) {
+            throw ReckonException.of("read " + place, e);
+        }
+    }
+
+    /** @param withoutManifest the answer for a folder that has none, or a damaged one */
     private static boolean holds(Path place, Receipt receipt, boolean withoutManifest) throws IOException {
-        return Files.isDirectory(place)
-                && read(place, false)
-                        .map(manifest -> manifest.receipt().runId().equals(receipt.runId()))
-                        .orElse(withoutManifest);
+        try {
+            return Files.isDirectory(place)
+                    && read(place, false)
+                            .map(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                            .orElse(withoutManifest);
+        } catch (ReckonException damaged) {
+            return withoutManifest;
+        }
     }
 
     /** By one listing for each table. */
@@ -199,20 +229,35 @@ final class FolderWarehouse implements Warehouse {
         }
     }
 
-    /** The run's folder leaves by one rename, so that readers lose all of its tables at once. */
     @Override
     public void retire(Receipt receipt) {
-        new Tombstones(records()).add(receipt);
+        Tombstones tombstones = new Tombstones(records());
+        try {
+            tombstones.add(receipt);
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DISK_FULL) {
+                throw e;
+            }
+            // Only the run's own files can make room. Meanwhile the ledger and the logbook have its record.
+            delete(receipt);
+            tombstones.add(receipt);
+        }
+        delete(receipt);
+    }
+
+    /** The run's folder leaves by one rename, so that readers lose all of its tables at once. That needs no room. */
+    private void delete(Receipt receipt) {
         Path place = layout.run(receipt.key());
         try {
             Path staged = layout.staging(receipt.runId());
+            disk.deleteTree(staged);
             // Without its manifest a void run's place is someone else's, and a published run's is its own.
             if (holds(place, receipt, receipt.retention() != Retention.VOID)) {
-                disk.createFolders(staged);
-                disk.rename(place, staged.resolve("retired-" + Names.unique()));
+                disk.createFolders(layout.staging());
+                disk.rename(place, staged);
                 disk.sync(layout.warehouse());
+                disk.deleteTree(staged);
             }
-            disk.deleteTree(staged);
         } catch (IOException e) {
             throw ReckonException.of("delete " + place, e);
         }
@@ -246,20 +291,25 @@ final class FolderWarehouse implements Warehouse {
     }
 
     @Override
-    public List<Receipt> receipts() {
+    public Contents placesBeyond(Collection<String> keys) {
+        Set<String> known = Contents.namesOf(keys);
         try {
-            List<Receipt> receipts = new ArrayList<>();
-            for (Path child : disk.list(layout.warehouse())) {
-                // A folder that cannot be examined must fail the listing, or its run's numbers could be drawn again.
-                if (!Files.isRegularFile(child)) {
-                    read(child, false).ifPresent(manifest -> receipts.add(manifest.receipt()));
-                }
-            }
-            // After the runs, since a tombstone is written before its run goes.
-            receipts.addAll(new Tombstones(records()).receipts());
-            return receipts;
+            List<String> names = disk.list(layout.warehouse()).stream()
+                    .map(child -> String.valueOf(child.getFileName()))
+                    .filter(name -> !known.contains(name) && !name.equals(Records.FOLDER))
+                    .toList();
+            return Contents.read(names, name -> manifestIn(layout.warehouse().resolve(name)));
         } catch (IOException e) {
             throw ReckonException.of("list " + layout.warehouse(), e);
+        }
+    }
+
+    /** A folder that cannot be examined counts as damaged, or its run's numbers could be drawn again. */
+    private static Optional<Manifest> manifestIn(Path place) {
+        try {
+            return Files.isRegularFile(place) ? Optional.empty() : read(place, false);
+        } catch (IOException e) {
+            throw new ReckonException(ReckonException.Kind.DATA, "Cannot read " + place + ": " + e, e);
         }
     }
 

@@ -1,5 +1,12 @@
 package reckon.warehouse;
 
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
@@ -23,14 +30,16 @@ import tools.jackson.core.JsonParser;
 
 /**
  * A warehouse's identity, and its own numbered list of what ledgers have done to it. Each number can be written once,
- * and a run gets its entry before it becomes visible. So the check that a ledger still owns the warehouse and its
- * decision to publish are one write: after a takeover the old ledger finds its next number taken. Whoever appends first
- * finishes the entry before, so a writer that was paused after its entry can only repeat what has been done.
+ * and a run gets its entry as soon as it is committed. So the check that a leader still owns the warehouse and its
+ * decision to publish are one write: after a takeover the old ledger finds its next number taken. A recovery does what
+ * the entries before its own say, so a writer that was paused after its entry can only repeat what has been done.
  *
  * <p>Any thread of any process may call, and every call blocks.
  */
 public final class Logbook {
     private static final String IDENTITY = "identity.json";
+    private static final String PREFIX = "log-";
+    private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
     private static final StoredFormat FORMAT = new StoredFormat(1);
 
     /**
@@ -45,17 +54,35 @@ public final class Logbook {
             SortedMap<String, Long> series,
             @Nullable Receipt run) {}
 
+    /**
+     * A part of the logbook.
+     *
+     * @param entries oldest first, after those of any other warehouse that was copied into the same place
+     * @param last the latest that can be read
+     * @param length the number of the latest, whether it can be read or not
+     * @param damage what is wrong with each that cannot
+     */
+    public record Reading(List<Entry> entries, @Nullable Entry last, long length, List<String> damage) {
+        /** The last number that any of the entries knows of each series. */
+        public SortedMap<String, Long> series() {
+            SortedMap<String, Long> all = new TreeMap<>();
+            entries.forEach(entry -> entry.series().forEach((name, end) -> all.merge(name, end, Math::max)));
+            return all;
+        }
+
+        public List<Receipt> receipts() {
+            return entries.stream().flatMap(entry -> Stream.ofNullable(entry.run())).toList();
+        }
+    }
+
     private record Identity(int format, String id) {}
 
     /** The files come last, so that most readers can stop before them. */
     private record Stored(int format, Entry entry, List<OutputFile> files) {}
 
-    private final Warehouse warehouse;
     private final Records records;
-    private volatile @Nullable Entry finished;
 
     public Logbook(Warehouse warehouse) {
-        this.warehouse = warehouse;
         this.records = warehouse.records();
     }
 
@@ -68,21 +95,69 @@ public final class Logbook {
                 });
     }
 
-    public Optional<Entry> last() {
-        return identity()
-                .flatMap(id -> records.names(prefixOf(id)).reversed().stream().findFirst())
-                .map(name -> read(name, false).entry());
+    /** The entries from the known one on, and the last in any case. All of them if none of this logbook is known. */
+    public Reading read(@Nullable WarehouseMark known) {
+        String id = identity().orElse("");
+        SortedMap<Long, String> own = new TreeMap<>();
+        List<String> names = new ArrayList<>();
+        for (String name : records.names(PREFIX)) {
+            Matcher parts = NAME.matcher(name);
+            if (parts.matches() && parts.group(1).equals(id)) {
+                own.put(Long.valueOf(parts.group(2)), name);
+            } else if (parts.matches()) {
+                names.add(name);
+            }
+        }
+        long length = own.isEmpty() ? 0 : own.lastKey();
+        names.addAll(own.tailMap(known != null && known.warehouseId().equals(id) ? Math.min(known.entry(), length) : 0)
+                .values());
+        SortedMap<String, String> damage = new ConcurrentSkipListMap<>();
+        List<Entry> entries = Requests.forEach(names, name -> unlessDamaged(name, damage)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        damage.keySet().retainAll(own.values());
+        Entry last = entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
+        return new Reading(entries, last, length, List.copyOf(damage.values()));
+    }
+
+    private Optional<Entry> unlessDamaged(String name, Map<String, String> damage) {
+        try {
+            return Optional.of(read(name, false).entry());
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            damage.put(name, e.getMessage());
+            return Optional.empty();
+        }
     }
 
     public boolean has(WarehouseMark mark) {
         return records.exists(nameOf(mark.warehouseId(), mark.entry()));
     }
 
-    public boolean endsAt(WarehouseMark mark) {
-        return Requests.forEach(
-                        List.of(mark.entry(), mark.entry() + 1),
-                        entry -> records.exists(nameOf(mark.warehouseId(), entry)))
-                .equals(List.of(true, false));
+    /** Names would not tell: a backup that is copied over the warehouse brings its own identity and entries. */
+    public boolean endsAt(Entry entry) {
+        WarehouseMark mark = entry.mark();
+        List<BooleanSupplier> looks = List.of(
+                () -> identity().equals(Optional.of(mark.warehouseId())),
+                () -> holds(entry),
+                () -> !records.exists(nameOf(mark.warehouseId(), mark.entry() + 1)));
+        return !Requests.forEach(looks, BooleanSupplier::getAsBoolean).contains(false);
+    }
+
+    private boolean holds(Entry entry) {
+        String name = nameOf(entry);
+        try {
+            return records.parse(name, in -> parse(in, name, false))
+                    .filter(stored -> stored.entry().nonce().equals(entry.nonce()))
+                    .isPresent();
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     /** Why this place lacks an entry, as the end of a sentence about it. */
@@ -92,99 +167,45 @@ public final class Logbook {
                 .orElse("is empty, not mounted, or an older copy without an identity");
     }
 
-    /** Of every run that has an entry, also if its files were deleted since. It reads the whole logbook. */
-    public List<Receipt> receipts() {
-        List<String> names = identity().map(id -> records.names(prefixOf(id))).orElse(List.of());
-        return Requests.forEach(names, name -> read(name, false).entry()).stream()
-                .flatMap(entry -> Optional.ofNullable(entry.run()).stream())
-                .toList();
-    }
-
     /**
      * Starts a new epoch, and gives the warehouse an identity if it has none. Empty if another writer came first.
      *
-     * @param last null if the logbook is empty
      * @param known the last entry that the ledger knows, which this copy of the warehouse may lack
      */
     public Optional<Entry> takeOver(
-            @Nullable Entry last, @Nullable WarehouseMark known, String ledgerId, SortedMap<String, Long> series) {
+            Reading before, @Nullable WarehouseMark known, String ledgerId, SortedMap<String, Long> series) {
         String id = identity()
                 .orElseGet(() -> identify(known == null ? UUID.randomUUID().toString() : known.warehouseId()));
-        long epoch = 1 + Math.max(last == null ? 0 : last.mark().epoch(), known == null ? 0 : known.epoch());
-        WarehouseMark mark =
-                new WarehouseMark(id, epoch, last == null ? 1 : last.mark().entry() + 1);
-        return append(last, new Entry(mark, ledgerId, Names.unique(), merged(last, series), null), List.of());
+        long epoch = before.entries().stream()
+                .mapToLong(entry -> entry.mark().epoch())
+                .reduce(known == null ? 0 : known.epoch(), Math::max);
+        WarehouseMark mark = new WarehouseMark(id, epoch + 1, before.length() + 1);
+        // Looking first also guards a store that ignores the condition on the write.
+        return has(mark)
+                ? Optional.empty()
+                : write(new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null), List.of());
     }
 
     /**
-     * Goes on in the epoch of the last entry, unless that says the same. Empty if that is no longer the last.
+     * Goes on in the epoch of the last entry. Empty if that is no longer the last.
      *
-     * @param run to be made visible, or void, by {@link #finish}
+     * @param run one that is committed, or void
      */
     public Optional<Entry> append(Entry last, SortedMap<String, Long> series, @Nullable Publication run) {
-        if (run != null && holds(last, run)) {
-            return Optional.of(last).filter(_ -> endsAt(last.mark()));
-        }
         WarehouseMark mark = new WarehouseMark(
                 last.mark().warehouseId(), last.mark().epoch(), last.mark().entry() + 1);
         Entry entry = new Entry(
-                mark, last.ledgerId(), Names.unique(), merged(last, series), run == null ? null : run.receipt());
-        return append(last, entry, run == null ? List.of() : run.files());
+                mark, last.ledgerId(), Names.unique(), merged(last.series(), series), run == null ? null : run.receipt());
+        return endsAt(last) ? write(entry, run == null ? List.of() : run.files()) : Optional.empty();
     }
 
-    private boolean holds(Entry entry, Publication publication) {
-        Receipt run = entry.run();
-        return run != null
-                && run.runId().equals(publication.receipt().runId())
-                && run.retention() == publication.receipt().retention()
-                && filesOf(entry).equals(publication.files());
+    public List<OutputFile> filesOf(Entry entry) {
+        return read(nameOf(entry), true).files();
     }
 
-    private List<OutputFile> filesOf(Entry entry) {
-        return read(nameOf(entry.mark().warehouseId(), entry.mark().entry()), true)
-                .files();
-    }
-
-    /** Does what an entry says. */
-    public void finish(Entry entry, Publication run) {
-        if (run.receipt().retention() == Retention.VOID) {
-            warehouse.retire(run.receipt());
-        } else {
-            warehouse.publish(run);
-        }
-        finished = entry;
-    }
-
-    private Optional<Entry> append(@Nullable Entry last, Entry entry, List<OutputFile> files) {
-        if (last != null) {
-            // Looking first also guards a store that ignores the condition on the write.
-            if (!endsAt(last.mark())) {
-                return Optional.empty();
-            }
-            finishUnlessSuperseded(last, entry.run());
-        }
-        String name = nameOf(entry.mark().warehouseId(), entry.mark().entry());
-        boolean written = records.create(name, Json.TEXT.writeValueAsBytes(new Stored(FORMAT.version(), entry, files)))
-                || read(name, false).entry().nonce().equals(entry.nonce());
-        return written ? Optional.of(entry) : Optional.empty();
-    }
-
-    /** A run whose files are gone is left as it is. Its entry keeps its numbers, and a ledger shows it as missing. */
-    private void finishUnlessSuperseded(Entry last, @Nullable Receipt next) {
-        Receipt run = last.run();
-        if (run == null
-                || last.equals(finished)
-                || (next != null && next.runId().equals(run.runId()))) {
-            return;
-        }
-        if (warehouse.find(run.key()).isPresent() && run.retention() == Retention.KEPT) {
-            return;
-        }
-        List<OutputFile> files = filesOf(last);
-        if (!new Tombstones(records).has(run)
-                && warehouse.missing(run.runId(), files).isEmpty()) {
-            finish(last, new Publication(run, files));
-        }
+    private Optional<Entry> write(Entry entry, List<OutputFile> files) {
+        byte[] bytes = Json.TEXT.writeValueAsBytes(new Stored(FORMAT.version(), entry, files));
+        return records.create(nameOf(entry), bytes) || holds(entry) ? Optional.of(entry) : Optional.empty();
     }
 
     private String identify(String id) {
@@ -192,11 +213,9 @@ public final class Logbook {
         return identity().orElseThrow(() -> vanished(IDENTITY));
     }
 
-    private static SortedMap<String, Long> merged(@Nullable Entry last, SortedMap<String, Long> series) {
+    private static SortedMap<String, Long> merged(SortedMap<String, Long> before, SortedMap<String, Long> series) {
         SortedMap<String, Long> all = new TreeMap<>(series);
-        if (last != null) {
-            last.series().forEach((name, end) -> all.merge(name, end, Math::max));
-        }
+        before.forEach((name, end) -> all.merge(name, end, Math::max));
         return Collections.unmodifiableSortedMap(all);
     }
 
@@ -213,7 +232,7 @@ public final class Logbook {
                     Manifest.field(parser, "entry", Entry.class, name),
                     withFiles ? List.of(Manifest.field(parser, "files", OutputFile[].class, name)) : List.of());
         } catch (JacksonException e) {
-            throw new IOException(name + " cannot be parsed: " + e.getOriginalMessage(), e);
+            throw Manifest.damaged(name, e);
         }
     }
 
@@ -221,11 +240,11 @@ public final class Logbook {
         return new ReckonException(ReckonException.Kind.TRANSIENT, "The warehouse's " + name + " has vanished");
     }
 
-    private static String prefixOf(String warehouseId) {
-        return "log-" + warehouseId + "-";
+    private static String nameOf(Entry entry) {
+        return nameOf(entry.mark().warehouseId(), entry.mark().entry());
     }
 
     private static String nameOf(String warehouseId, long entry) {
-        return String.format(Locale.ROOT, "%s%010d.json", prefixOf(warehouseId), entry);
+        return String.format(Locale.ROOT, "%s%s-%010d.json", PREFIX, warehouseId, entry);
     }
 }

@@ -1,5 +1,9 @@
 package reckon.warehouse;
 
+import java.util.Optional;
+import java.io.CharConversionException;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -34,22 +38,41 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
             parser.nextToken();
             FORMAT.check(field(parser, "format", Integer.class, location), location);
             Receipt receipt = field(parser, "receipt", Receipt.class, location);
+            if (Stream.of(receipt.runId(), receipt.key(), receipt.drawn(), receipt.seriesEnds())
+                    .anyMatch(Objects::isNull)) {
+                throw damaged(location, "its receipt is not complete");
+            }
             return new Manifest(
                     receipt, withFiles ? List.of(field(parser, "files", OutputFile[].class, location)) : List.of());
         } catch (JacksonException e) {
-            throw new IOException(location + " cannot be parsed: " + e.getOriginalMessage(), e);
+            throw damaged(location, e);
         }
+    }
+
+    /** A stream that broke says nothing about the file. */
+    static ReckonException damaged(String location, JacksonException failure) throws IOException {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof IOException broken && !(cause instanceof CharConversionException)) {
+                throw broken;
+            }
+        }
+        return damaged(location, failure.getOriginalMessage());
+    }
+
+    private static ReckonException damaged(String location, String how) {
+        return new ReckonException(ReckonException.Kind.DATA, location + " is damaged: " + how);
     }
 
     static <T> T field(JsonParser parser, String name, Class<T> type, String location) {
         if (!name.equals(parser.nextName())) {
-            throw new ReckonException(ReckonException.Kind.DATA, location + " is damaged: it lacks '" + name + "'");
+            throw damaged(location, "it lacks '" + name + "'");
         }
         parser.nextToken();
-        return Json.TEXT
+        T value = Json.TEXT
                 .readerFor(type)
                 .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .readValue(parser);
+        return Optional.ofNullable(value).orElseThrow(() -> damaged(location, "it lacks '" + name + "'"));
     }
 
     /** A run may have been moved or copied to another key's place, and some file systems ignore case. */
@@ -67,7 +90,7 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
         if (!receipt.runId().equals(wanted.runId())) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,
-                    "%s holds run %s of key '%s', so run %s cannot be published there. Run 'reckon coordinator recover'."
+                    "%s holds run %s of key '%s', so run %s cannot be published there. Move it away."
                             .formatted(location, receipt.runId(), receipt.key(), wanted.runId()));
         }
     }

@@ -1,5 +1,7 @@
 package reckon.warehouse;
 
+import java.util.List;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 
@@ -22,6 +24,17 @@ record S3Layout(S3Address warehouse) {
 
     S3Address data(String runId) {
         return data().resolve(Names.encode(runId));
+    }
+
+    /** Where a run's files are in this copy of the warehouse, whichever one they were written to. */
+    List<OutputFile> here(List<OutputFile> files) {
+        return files.stream()
+                .map(file -> {
+                    List<String> parts = List.of(file.location().split("/", -1));
+                    List<String> runTableAndName = parts.subList(Math.max(0, parts.size() - 3), parts.size());
+                    return file.at(data().resolve(String.join("/", runTableAndName)).toString());
+                })
+                .toList();
     }
 
     /** Beside the runs' files, so that a listing of the warehouse shows nothing but manifests. */

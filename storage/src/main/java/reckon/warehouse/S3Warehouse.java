@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,19 +49,34 @@ final class S3Warehouse implements Warehouse {
     public void publish(Publication publication) {
         Receipt receipt = publication.receipt();
         S3Address address = layout.manifest(receipt.key());
+        Manifest own = new Manifest(receipt, layout.here(publication.files()));
         // Looking first also guards a store that ignores the condition on the write.
-        if (read(address, false).isPresent()
-                || !store.create(address, new Manifest(receipt, publication.files()).bytes())) {
-            read(address, false)
+        if (read(address, false).isPresent() || !store.create(address, own.bytes())) {
+            Manifest found = read(address, true)
                     .orElseThrow(() -> new ReckonException(
-                            ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"))
-                    .checkIsOf(receipt, address.toString());
+                            ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"));
+            found.checkIsOf(receipt, address.toString());
+            // An earlier leader's write can land after the run has lost those files and has been made again.
+            if (!found.files().equals(own.files()) && !isWhole(found) && isWhole(own)) {
+                store.put(address, own.bytes());
+            }
         }
     }
 
     @Override
+    public boolean shows(Receipt receipt) {
+        return read(layout.manifest(receipt.key()), true)
+                .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()) && isWhole(manifest))
+                .isPresent();
+    }
+
+    private boolean isWhole(Manifest manifest) {
+        return missing(manifest.receipt().runId(), manifest.files()).isEmpty();
+    }
+
+    @Override
     public List<OutputFile> missing(String runId, List<OutputFile> files) {
-        return S3Confirmation.missing(store, layout.data(runId), files);
+        return S3Confirmation.missing(store, layout.data(runId), layout.here(files));
     }
 
     /** The manifest goes first, so that no reader follows it to a part of the run. */
@@ -78,9 +94,10 @@ final class S3Warehouse implements Warehouse {
 
     private void deleteManifest(Receipt receipt) {
         S3Address address = layout.manifest(receipt.key());
-        if (read(address, false)
-                .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()))
-                .isPresent()) {
+        Contents place = contentsOf(List.of(Names.encode(receipt.key())));
+        // With a damaged manifest a void run's place is someone else's, and a published run's is its own.
+        if (place.receipts().stream().anyMatch(found -> found.runId().equals(receipt.runId()))
+                || (place.isDamaged(receipt.key()) && receipt.retention() != Retention.VOID)) {
             store.delete(address);
         }
     }
@@ -98,20 +115,19 @@ final class S3Warehouse implements Warehouse {
     @Override
     public Optional<Published> find(String key) {
         return read(layout.manifest(key), true)
-                .map(manifest -> new Published(locationOf(key), manifest.receipt(), manifest.files()));
+                .map(manifest -> new Published(locationOf(key), manifest.receipt(), layout.here(manifest.files())));
     }
 
     @Override
-    public List<Receipt> receipts() {
-        Stream<Receipt> visible = Requests.forEach(
-                        store.listFolders(layout.warehouse()),
-                        run -> read(layout.warehouse().resolve(run + "/" + Manifest.FILE_NAME), false))
-                .stream()
-                .flatMap(Optional::stream)
-                .map(Manifest::receipt);
-        // After the runs, since a tombstone is written before its run goes.
-        return Stream.concat(visible, new Tombstones(records()).receipts().stream())
-                .toList();
+    public Contents placesBeyond(Collection<String> keys) {
+        Set<String> known = Contents.namesOf(keys);
+        return contentsOf(store.listFolders(layout.warehouse()).stream()
+                .filter(name -> !known.contains(name))
+                .toList());
+    }
+
+    private Contents contentsOf(List<String> names) {
+        return Contents.read(names, name -> read(layout.warehouse().resolve(name + "/" + Manifest.FILE_NAME), false));
     }
 
     /** These files are the published data itself, so the ledger and the manifests must both call a file waste. */
@@ -126,7 +142,7 @@ final class S3Warehouse implements Warehouse {
         }
         Map<String, Receipt> byRunId = new HashMap<>();
         List<Receipt> returned = new ArrayList<>();
-        for (Receipt receipt : receipts()) {
+        for (Receipt receipt : contents().receipts()) {
             if (byRunId.put(receipt.runId(), receipt) != null && hasNoFiles(receipt)) {
                 returned.add(receipt);
             }
@@ -138,14 +154,33 @@ final class S3Warehouse implements Warehouse {
                 continue;
             }
             if (receipt != null) {
-                find(receipt.key())
-                        .filter(run -> run.receipt().runId().equals(runId))
-                        .ifPresent(run -> tidy(runId, run.files()));
+                tidyPublished(receipt);
             }
             sweeps.putOff(runId);
         }
         // A manifest beside its tombstone: a request that lost its race was carried out after the run had gone.
         returned.forEach(this::deleteManifest);
+    }
+
+    private void tidyPublished(Receipt receipt) {
+        S3Address address = layout.manifest(receipt.key());
+        try {
+            read(address, true)
+                    .filter(manifest -> manifest.receipt().runId().equals(receipt.runId()))
+                    .ifPresent(manifest -> {
+                        Manifest here = new Manifest(manifest.receipt(), layout.here(manifest.files()));
+                        // Direct readers of a warehouse that was copied would follow it to the original.
+                        if (!here.equals(manifest) && isWhole(here)) {
+                            store.put(address, here.bytes());
+                        }
+                        tidy(receipt.runId(), here.files());
+                    });
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            LOG.warn("Run {} is left as it is: {}", receipt.key(), e.getMessage());
+        }
     }
 
     private static boolean hasNoFiles(Receipt receipt) {
@@ -166,13 +201,17 @@ final class S3Warehouse implements Warehouse {
     }
 
     private void deleteAllBut(String runId, List<OutputFile> kept) {
-        // By name alone, so that a warehouse that was copied to another bucket keeps its files.
         Set<String> names = kept.stream().map(file -> nameOf(file.location())).collect(toSet());
         S3Address folder = layout.data(runId);
-        List<S3Address> waste = store.list(folder.bucket(), folder.folderPrefix()).stream()
+        List<S3Store.Listed> listed = store.list(folder.bucket(), folder.folderPrefix());
+        List<S3Address> waste = listed.stream()
                 .map(S3Store.Listed::address)
                 .filter(object -> !names.contains(nameOf(object.key())))
                 .toList();
+        // If a file that is named is not there, the name may be damaged, and the file among the others.
+        if (listed.size() - waste.size() < names.size()) {
+            return;
+        }
         var _ = Requests.forEach(waste, object -> {
             store.delete(object);
             return object;

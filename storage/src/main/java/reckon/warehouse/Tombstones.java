@@ -10,27 +10,29 @@ import reckon.plan.Retention;
 record Tombstones(Records records) {
     private static final String RETIRED = "retired-";
     private static final String VOID = "void-";
+    private static final String SUFFIX = ".json";
 
     void add(Receipt receipt) {
         String kind = receipt.retention() == Retention.VOID ? VOID : RETIRED;
         var _ = records.create(nameOf(kind, receipt), new Manifest(receipt, List.of()).bytes());
     }
 
-    boolean has(Receipt receipt) {
-        return records.exists(nameOf(RETIRED, receipt)) || records.exists(nameOf(VOID, receipt));
+    Contents contents() {
+        return contentsOf(RETIRED).plus(contentsOf(VOID));
     }
 
-    List<Receipt> receipts() {
-        List<String> names = Stream.of(RETIRED, VOID)
-                .flatMap(kind -> records.names(kind).stream())
+    private Contents contentsOf(String kind) {
+        List<String> keyNames = records.names(kind).stream()
+                .filter(name -> name.endsWith(SUFFIX))
+                .map(name -> name.substring(kind.length(), name.length() - SUFFIX.length()))
                 .toList();
-        return Requests.forEach(names, name -> records.parse(name, in -> Manifest.read(in, name, false))).stream()
-                .flatMap(Optional::stream)
-                .map(Manifest::receipt)
-                .toList();
+        return Contents.read(keyNames, keyName -> {
+            String name = kind + keyName + SUFFIX;
+            return records.parse(name, in -> Manifest.read(in, Records.FOLDER + "/" + name, false));
+        });
     }
 
     private static String nameOf(String kind, Receipt receipt) {
-        return kind + Names.encode(receipt.key()) + ".json";
+        return kind + Names.encode(receipt.key()) + SUFFIX;
     }
 }

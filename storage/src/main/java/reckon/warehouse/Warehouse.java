@@ -1,5 +1,6 @@
 package reckon.warehouse;
 
+import java.util.Collection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,6 +65,9 @@ public interface Warehouse {
     /** Those of a run's staged files that are not there with their size. */
     List<OutputFile> missing(String runId, List<OutputFile> files);
 
+    /** Whether the run is visible, with every file that its manifest names. */
+    boolean shows(Receipt receipt);
+
     /** Makes a committed run visible, whole and durably, unless it already is. The {@link Logbook} must have it first. */
     void publish(Publication publication);
 
@@ -77,8 +81,23 @@ public interface Warehouse {
 
     Optional<Published> find(String key);
 
-    /** Of every run that is visible, retired or void. One that is being deleted can have two. */
-    List<Receipt> receipts();
+    /** The visible runs, but for those in the places of these keys. With all keys known it takes one listing. */
+    Contents placesBeyond(Collection<String> keys);
+
+    /** Every run that is visible, retired or void. */
+    default Contents contents() {
+        // In this order, since a tombstone is written before its run goes.
+        return placesBeyond(List.of()).plus(new Tombstones(records()).contents());
+    }
+
+    /** Those of the {@link #contents}, for a reader without a ledger. It fails if a manifest cannot be read. */
+    default List<Receipt> receipts() {
+        Contents contents = contents();
+        contents.damageBeyond(List.of()).ifPresent(cause -> {
+            throw new ReckonException(ReckonException.Kind.DATA, cause);
+        });
+        return contents.receipts();
+    }
 
     /** Deletes the staged files that no run will ever publish, and never those of an open run. */
     void collect(Function<String, RunFate> fateOfRunId);

@@ -261,7 +261,7 @@ class FolderWarehouseTest extends WarehouseContract {
     void readsAWarehouseOfFormat2WithItsLogbook() throws IOException {
         PathUtils.copyDirectory(Path.of("src/test/resources/format-2/warehouse"), folder);
         Logbook logbook = new Logbook(warehouse());
-        assertThat(logbook.receipts()).extracting(Receipt::key).containsExactly("k1", "k2");
+        assertThat(logbook.read(null).receipts()).extracting(Receipt::key).containsExactly("k1", "k2");
         assertThat(warehouse().receipts()).extracting(Receipt::key).containsExactly("k1", "k2");
 
         Logbook.Entry taken = takeOver(logbook, "next");
@@ -284,7 +284,40 @@ class FolderWarehouseTest extends WarehouseContract {
         assertThat(warehouse().receipts()).containsExactly(receipt("run-1", "monday"));
 
         Files.createSymbolicLink(folder.resolve("tuesday"), folder.resolve("tuesday"));
-        assertThatThrownBy(() -> warehouse().receipts()).hasMessageContainingAll("Cannot list", "tuesday");
+        assertThatThrownBy(() -> warehouse().receipts()).hasMessageContainingAll("Cannot read", "tuesday");
+    }
+
+    @Override
+    void damageManifest(String key, String text) throws IOException {
+        Files.writeString(folder.resolve(key).resolve("_run.json"), text);
+    }
+
+    @Test
+    void partialRunOfAPublisherThatDiedIsReplacedByAWholeOne() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().publish(run);
+        Files.delete(folder.resolve("night/lines/part-00001.parquet"));
+        assertThat(warehouse().shows(run.receipt())).isFalse();
+
+        warehouse().publish(run);
+        assertThat(warehouse().shows(run.receipt())).isTrue();
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void retirementMakesRoomOnAFullDisk() throws IOException {
+        Publication run = stageRun("run-1", "night");
+        warehouse().publish(run);
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        Disk full = new Disk((step, path) -> {
+            boolean needsRoom = List.of("write", "create", "link").contains(step) && !Files.exists(path);
+            if (needsRoom && !parquetUnder(folder.getParent()).isEmpty()) {
+                throw new IOException("No space left on device");
+            }
+        });
+        Receipt retired = run.receipt().retired();
+        new FolderWarehouse(folder, full).retire(retired);
+        assertThat(warehouse().receipts()).containsExactly(retired);
     }
 
     @Test

@@ -214,13 +214,65 @@ class S3WarehouseTest extends WarehouseContract {
     @Test
     void entryWhoseAnswerWasLostIsStillItsWritersOwn() throws IOException {
         Logbook.Entry last = takeOver(new Logbook(warehouse()), "ledger");
-        // Two looks, and then the write.
-        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 2 ? Fault.LOSE_ANSWER : Fault.NONE)) {
+        // Three looks, and then the write.
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), n -> n == 3 ? Fault.LOSE_ANSWER : Fault.NONE)) {
             S3Store faulty = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
             assertThat(new Logbook(new S3Warehouse(faulty, layout)).append(last, new TreeMap<>(), null))
-                    .isPresent()
-                    .isEqualTo(new Logbook(warehouse()).last());
+                    .contains(new Logbook(warehouse()).read(null).last());
+            assertThat(proxy.faults).hasValue(1);
         }
+    }
+
+    @Override
+    void damageManifest(String key, String text) {
+        store.put(layout.manifest(key), text.getBytes(UTF_8));
+    }
+
+    @Test
+    void lateManifestThatNamesLostFilesGivesWayToTheRunThatWasMadeAgain() throws IOException {
+        Publication lost = stageRun("run-1", "night");
+        lost.files().forEach(file -> store.delete(S3Address.parse(file.location())));
+        warehouse().publish(lost);
+        assertThat(warehouse().shows(lost.receipt())).isFalse();
+
+        warehouse().publish(stageRun("run-1", "night"));
+        warehouse().publish(lost);
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        assertThat(visible()).isEqualTo(WHOLE);
+    }
+
+    @Test
+    void copyAtAnotherAddressIsReadFromThereAndItsManifestsSaySo() throws IOException {
+        warehouse().publish(stageRun("run-1", "night"));
+        Publication committed = stageRun("run-2", "next");
+        S3Address original = layout.warehouse();
+        layout = new S3Layout(server.newBucket().resolve("restored/bills"));
+        for (S3Store.Listed object : store.list(original.bucket(), "")) {
+            String key = object.address().key().replaceFirst(original.key(), layout.warehouse().key());
+            store.put(
+                    new S3Address(layout.warehouse().bucket(), key),
+                    read(object.address().toString()).getBytes(UTF_8));
+            store.delete(object.address());
+        }
+        assertThat(visible()).isEqualTo(WHOLE);
+        assertThat(warehouse().missing("run-2", committed.files())).isEmpty();
+
+        warehouse().publish(committed);
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        for (String key : List.of("night", "next")) {
+            assertThat(read(layout.manifest(key).toString()))
+                    .contains(layout.data().toString())
+                    .doesNotContain(original.toString());
+        }
+        assertThat(staged()).hasSize(6);
+    }
+
+    @Test
+    void fileWhoseNameIsDamagedInItsManifestIsNoWaste() throws IOException {
+        warehouse().publish(stageRun("run-1", "night"));
+        damageManifest("night", read(layout.manifest("night").toString()).replaceFirst("attempt-", "attempu-"));
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        assertThat(staged()).isEqualTo(stagedForGood());
     }
 
     @Test

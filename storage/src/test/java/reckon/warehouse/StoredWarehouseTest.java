@@ -25,7 +25,7 @@ class StoredWarehouseTest {
                 .extracting(run ->
                         run.key() + " " + run.retention() + " " + run.profile().replaces())
                 .containsExactlyInAnyOrder("old RETIRED null", "night KEPT null", "fix KEPT night");
-        assertThat(new Logbook(warehouse).last().orElseThrow().series()).isEqualTo(Map.of("INV", 6L, "OLD", 5L));
+        assertThat(new Logbook(warehouse).read(null).series()).isEqualTo(Map.of("INV", 6L, "OLD", 5L));
 
         Warehouse.Published fix = warehouse.find("fix").orElseThrow();
         OutputFile file = fix.files().getFirst();

@@ -3,6 +3,8 @@ package reckon.warehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -37,6 +39,8 @@ abstract class WarehouseContract {
 
     /** Those of a published run that remain outside the warehouse after collection. */
     abstract List<String> stagedForGood();
+
+    abstract void damageManifest(String key, String text) throws IOException;
 
     @Test
     void publishesOnlyTheNamedFilesAndCanBeRepeated() throws IOException {
@@ -87,22 +91,25 @@ abstract class WarehouseContract {
         assertThat(second.mark()).isEqualTo(new WarehouseMark(first.mark().warehouseId(), 2, 2));
         assertThat(old.append(first, new TreeMap<>(), stageRun("run-1", "night")))
                 .isEmpty();
-        assertThat(old.last()).contains(second);
+        assertThat(old.read(null).last()).isEqualTo(second);
         assertThat(visible()).isEmpty();
     }
 
-    @Test
-    void takeoverFinishesTheRunOfALeaderThatWasPausedAfterItsEntry() throws IOException {
-        Logbook old = new Logbook(warehouse());
+    @ParameterizedTest
+    @ValueSource(strings = {"", "null", "{\"format\": 2, \"rec", "{\"format\": 2, \"receipt\": null}", "\0\0\0\0\0"})
+    void damagedManifestHidesNoOtherAndItsRunCanBeRetired(String text) throws IOException {
         Publication run = stageRun("run-1", "night");
-        Logbook.Entry paused = old.append(takeOver(old, "old"), run.receipt().seriesEnds(), run)
-                .orElseThrow();
-        assertThat(visible()).isEmpty();
+        warehouse().publish(run);
+        warehouse().publish(stageRun("run-2", "next"));
+        damageManifest("night", text);
 
-        assertThat(takeOver(new Logbook(warehouse()), "new").series()).containsEntry("INV", 41L);
-        assertThat(visible()).isEqualTo(WHOLE);
-        old.finish(paused, run);
-        assertThat(warehouse().receipts()).containsExactly(run.receipt());
+        Contents contents = warehouse().contents();
+        assertThat(contents.receipts()).extracting(Receipt::key).containsExactly("next");
+        assertThat(contents.damageBeyond(List.of("night"))).isEmpty();
+        assertThat(contents.damageBeyond(List.of("next")).orElseThrow()).contains("night/_run.json is damaged");
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        warehouse().retire(run.receipt().retired());
+        assertThat(warehouse().receipts()).extracting(Receipt::key).containsExactly("next", "night");
     }
 
     @Test
@@ -111,29 +118,15 @@ abstract class WarehouseContract {
             Logbook old = new Logbook(warehouse());
             Logbook.Entry last = takeOver(old, "old");
             Publication run = stageRun("run-" + round, "night-" + round);
+            Logbook.Reading before = old.read(null);
             var publication = CompletableFuture.supplyAsync(() -> old.append(last, new TreeMap<>(), run));
-            var takeover = new Logbook(warehouse()).takeOver(last, null, "new", new TreeMap<>());
+            var takeover = new Logbook(warehouse()).takeOver(before, null, "new", new TreeMap<>());
             assertThat(publication.join().isPresent()).isNotEqualTo(takeover.isPresent());
         }
     }
 
-    @Test
-    void voidRunIsNotFinishedByALaterLedgerAndKeepsItsNumbers() throws IOException {
-        Logbook old = new Logbook(warehouse());
-        Publication run = stageRun("run-1", "night");
-        Receipt given = run.receipt().with(Retention.VOID);
-        Logbook.Entry stuck =
-                old.append(takeOver(old, "old"), given.seriesEnds(), run).orElseThrow();
-        assertThat(old.append(stuck, new TreeMap<>(), new Publication(given, List.of())))
-                .isPresent();
-
-        assertThat(takeOver(new Logbook(warehouse()), "new").series()).isEqualTo(given.seriesEnds());
-        assertThat(warehouse().receipts()).containsExactly(given);
-        assertThat(visible()).isEmpty();
-    }
-
     static Logbook.Entry takeOver(Logbook logbook, String ledgerId) {
-        return logbook.takeOver(logbook.last().orElse(null), null, ledgerId, new TreeMap<>())
+        return logbook.takeOver(logbook.read(null), null, ledgerId, new TreeMap<>())
                 .orElseThrow();
     }
 

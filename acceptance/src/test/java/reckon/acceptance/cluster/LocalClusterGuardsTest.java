@@ -3,6 +3,7 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.join;
 
+import org.apache.commons.io.file.PathUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,18 @@ class LocalClusterGuardsTest {
     @AfterAll
     static void stop() {
         cluster.stop();
+    }
+
+    @Test
+    void copyOfTheFolderIsNeitherAnsweredNorStartedWhileTheOriginalRuns() throws IOException {
+        Path copy = Files.createDirectory(folder.resolve("copy"));
+        Files.copy(cluster.folder().resolve("cluster.json"), copy.resolve("cluster.json"));
+        PathUtils.copyDirectory(cluster.credentials().folder(), copy.resolve("credentials"));
+        String refusal = "the cluster in " + cluster.folder() + " answers";
+
+        assertThat(Reckon.call("series", "start", "COPY", 5, "--cluster", copy).expect(2).err()).contains(refusal);
+        assertThat(Reckon.call("cluster", "start", "--dir", copy).expect(2).err()).contains(refusal);
+        assertThat(copy.resolve("pids")).doesNotExist();
     }
 
     @Test

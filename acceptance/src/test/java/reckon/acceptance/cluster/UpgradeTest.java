@@ -69,8 +69,8 @@ class UpgradeTest {
                 .findFirst()
                 .orElseThrow();
         Logbook.Entry first = new Logbook(Warehouse.open(cluster.warehouse().toString()))
-                .last()
-                .orElseThrow();
+                .read(null)
+                .last();
         assertThat(first.mark()).isEqualTo(new WarehouseMark(known.path("id").asString(), 1, 1));
         assertThat(first.series()).containsEntry("CRN", 9000L);
     }

@@ -25,6 +25,9 @@ sealed interface Event {
 
     /** A run as the API describes it. */
     record Run(String key, String id, String state, SortedMap<String, Numbers> series, String error) {
+        /** Committed, with numbers that are not shown yet. */
+        static final String WITHHELD = "withheld";
+
         static Run of(JsonNode run) {
             SortedMap<String, Numbers> series = new TreeMap<>();
             run.path("series")
@@ -36,13 +39,19 @@ sealed interface Event {
             return new Run(
                     run.path("key").asString(),
                     run.path("run_id").asString(),
-                    run.path("state").asString(),
+                    run.path("waiting_for").asString("").startsWith("the warehouse to record its numbers")
+                            ? WITHHELD
+                            : run.path("state").asString(),
                     series,
                     run.path("error").asString(""));
         }
 
         boolean committed() {
-            return state.equals("committed") || state.equals("published");
+            return state.equals("committed") || state.equals("published") || isWithheld();
+        }
+
+        boolean isWithheld() {
+            return state.equals(WITHHELD);
         }
     }
 

@@ -241,7 +241,7 @@ final class HistoryCheck {
             Event.Run last = finalRuns.get(run.key());
             boolean wonInTheEnd = last != null && last.committed() && last.id().equals(run.id());
             if (run.committed()
-                    && !(wonInTheEnd && Objects.requireNonNull(last).series().equals(run.series()))) {
+                    && !(wonInTheEnd && (run.isWithheld() || Objects.requireNonNull(last).series().equals(run.series())))) {
                 broke(Violation.Promise.NEVER_CHANGES_OR_REPEATS, run + " ended as " + last, report.span());
             } else if (run.state().equals("failed") && wonInTheEnd) {
                 broke(
@@ -258,6 +258,7 @@ final class HistoryCheck {
             SortedMap<String, List<Event.Numbers>> drawn = new TreeMap<>();
             status.runs().stream()
                     .filter(Event.Run::committed)
+                    .map(run -> run.isWithheld() ? finalRuns.getOrDefault(run.key(), run) : run)
                     .forEach(run -> run.series()
                             .forEach((name, numbers) -> drawn.computeIfAbsent(name, _ -> new ArrayList<>())
                                     .add(numbers)));

@@ -1,0 +1,112 @@
+package reckon.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import reckon.ledger.Command;
+
+/** Whichever file of its folder is damaged, a member catches up by itself and then counts for a majority. */
+@Execution(ExecutionMode.CONCURRENT)
+class DamagedFolderTest {
+    private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
+    private static final String OPEN_SEGMENT = "log_inprogress_.*";
+
+    enum Damage {
+        BIT_IN_THE_SNAPSHOT,
+        EMPTY_CHECKSUM,
+        BIT_IN_THE_OPEN_SEGMENT_BEFORE_THE_SNAPSHOT,
+        KILLED_AS_A_SNAPSHOT_ARRIVED,
+        NO_SNAPSHOT_AND_NO_FIRST_SEGMENT,
+        SMALL_FILES
+    }
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @EnumSource
+    void memberMendsItself(Damage damage) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            cluster.commit(new Command.StartSeries("early", 1));
+            String first = cluster.leaderId();
+            cluster.await("a second term", () -> {
+                cluster.leader().handOver().exceptionally(_ -> null).join();
+                return !cluster.leaderId().equals(first);
+            });
+            cluster.assertSeriesEverywhere(Map.of("early", 1L));
+            String victim = cluster.followerIds().getFirst();
+            cluster.backUp(victim);
+            var _ = CompletableFuture.allOf(
+                            Stream.generate(() -> cluster.leader().submit(new Command.NoOp(), TestCluster.TIMEOUT))
+                                    .limit(50)
+                                    .toArray(CompletableFuture[]::new))
+                    .join();
+            cluster.assertSeriesEverywhere(Map.of("early", 1L));
+            // It takes a snapshot as it stops, and deletes the segments before the open one.
+            cluster.stop(victim);
+
+            inflict(damage, cluster, victim);
+            cluster.commit(new Command.StartSeries("late", 2));
+            cluster.start(victim);
+            cluster.awaitVoting();
+            cluster.stop(cluster.followerIds().stream()
+                    .filter(id -> !id.equals(victim))
+                    .findFirst()
+                    .orElseThrow());
+            cluster.assertSeriesEverywhere(Map.of("early", 1L, "late", 2L));
+            assertThat(cluster.folder(victim)).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    private void inflict(Damage damage, TestCluster cluster, String victim) throws IOException {
+        Path folder = cluster.folder(victim);
+        switch (damage) {
+            case BIT_IN_THE_SNAPSHOT -> flip(find(folder, SNAPSHOT), 20);
+            case EMPTY_CHECKSUM -> Files.writeString(find(folder, ".*\\.md5"), "");
+            case BIT_IN_THE_OPEN_SEGMENT_BEFORE_THE_SNAPSHOT -> flip(find(folder, OPEN_SEGMENT), 600);
+            case KILLED_AS_A_SNAPSHOT_ARRIVED -> {
+                Path snapshots = find(folder, SNAPSHOT).getParent();
+                Files.move(snapshots, root.resolve("arrived"));
+                cluster.rollBack(victim);
+                PathUtils.copyDirectory(root.resolve("arrived"), snapshots);
+            }
+            case NO_SNAPSHOT_AND_NO_FIRST_SEGMENT -> {
+                cluster.rollBack(victim);
+                Files.delete(find(folder, "log_0-.*"));
+            }
+            case SMALL_FILES -> {
+                Files.writeString(find(folder, "member\\.json"), "{\"form");
+                Files.writeString(find(folder, "raft-meta"), "");
+                Path members = find(folder, "raft-meta\\.conf");
+                byte[] bytes = Files.readAllBytes(members);
+                Files.write(members, Arrays.copyOf(bytes, bytes.length / 2));
+            }
+        }
+    }
+
+    private static Path find(Path folder, String name) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> file.getFileName().toString().matches(name))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private static void flip(Path file, int position) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[position] ^= 4;
+        Files.write(file, bytes);
+    }
+}

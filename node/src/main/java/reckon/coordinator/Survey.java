@@ -1,0 +1,154 @@
+package reckon.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.coordinator.Custody.Standing;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.Receipt;
+import reckon.plan.WarehouseMark;
+import reckon.warehouse.Contents;
+import reckon.warehouse.Logbook;
+
+/**
+ * One comparison of the ledger with its warehouse. The ledger is read before the warehouse for what that must have, and
+ * after it for what the ledger must have.
+ *
+ * @param known the ledger's latest entry before the look
+ * @param runs the ledger's before the look
+ * @param missing the keys of the published ones that were not found, oldest first
+ */
+record Survey(
+        Services services,
+        @Nullable WarehouseMark known,
+        List<Run> runs,
+        Logbook.Reading logbook,
+        Contents contents,
+        List<String> missing) {
+    static final String RECOVER = "`reckon coordinator recover`";
+    static final String ACCEPT_LOSS = "`reckon coordinator recover --accept-loss`";
+    private static final String WAY_ON = ". Mount or restore the right one. If it is lost for good, run " + ACCEPT_LOSS;
+
+    /** Blocks. */
+    static Survey take(Services services, MissingRuns missing) {
+        WarehouseMark known = services.majority().read(LedgerView::warehouse).orElse(null);
+        List<Run> runs = services.majority().read(LedgerView::runs);
+        Logbook.Reading logbook = new Logbook(services.warehouse()).read(known);
+        Contents contents = services.warehouse().contents();
+        return new Survey(services, known, runs, logbook, contents, missing.compare(runs, contents));
+    }
+
+    /** Empty if the two are in step, or the warehouse is free to be taken. */
+    Optional<Standing> objection() {
+        return unseen().<Standing>map(Standing.Unseen::new)
+                .or(() -> behind().map(problem -> new Standing.Behind(problem, logbook.last())));
+    }
+
+    private Optional<String> unseen() {
+        String address = services.warehouseAddress();
+        Logbook.Entry last = logbook.last();
+        if (!logbook.damage().isEmpty()) {
+            return Optional.of("in the logbook of the warehouse %s, %s. Restore that file, or run %s"
+                    .formatted(address, logbook.damage().getFirst(), ACCEPT_LOSS));
+        }
+        if (known == null) {
+            return last == null && contents.receipts().isEmpty() ? unlessNew(address) : Optional.empty();
+        }
+        if (last != null
+                && last.mark().warehouseId().equals(known.warehouseId())
+                && last.mark().epoch() >= known.epoch()
+                && last.mark().entry() >= known.entry()) {
+            return Optional.empty();
+        }
+        if (last != null && !last.mark().warehouseId().equals(known.warehouseId()) && mayAdopt()) {
+            return Optional.empty();
+        }
+        return Optional.of("the warehouse %s %s%s%s"
+                .formatted(
+                        address,
+                        new Logbook(services.warehouse()).describeAgainst(known),
+                        missing.isEmpty() ? "" : ", and lacks run '" + missing.getLast() + "'",
+                        WAY_ON));
+    }
+
+    /** A warehouse of stored format 1 has no identity, and its owner could delete runs by hand, but not all. */
+    private Optional<String> unlessNew(String address) {
+        if (!missing.isEmpty()) {
+            return Optional.of("the warehouse %s lacks every published run, such as '%s'%s"
+                    .formatted(address, missing.getLast(), WAY_ON));
+        }
+        return services.majority().ledger().isFounder()
+                ? Optional.empty()
+                : Optional.of("the warehouse %s is empty or not mounted, and this coordinator's folder was lost%s"
+                        .formatted(address, WAY_ON));
+    }
+
+    /**
+     * Whether a recovery may go on in a warehouse of another identity: if the ledger has no run to lose, or a backup was
+     * copied over its own.
+     */
+    boolean mayAdopt() {
+        return keysTaken(runs).isEmpty()
+                || logbook.entries().stream().anyMatch(entry -> entry.mark().equals(known));
+    }
+
+    private Optional<String> behind() {
+        Logbook.Entry last = logbook.last();
+        if (last != null && known != null && !last.mark().warehouseId().equals(known.warehouseId())) {
+            return Optional.of("another cluster's warehouse, or its backup, has taken the place of this one's; "
+                    + RECOVER + " takes it over, and that cluster publishes nothing more");
+        }
+        if (last != null && known != null && last.mark().epoch() > known.epoch()) {
+            return Optional.of(("the warehouse was taken over by a recovery (epoch %d, and this ledger has %d), so this"
+                            + " ledger publishes nothing more. Use the recovered coordinators and stop these. If"
+                            + " there are no others, run %s")
+                    .formatted(last.mark().epoch(), known.epoch(), RECOVER));
+        }
+        return services.majority().read(view -> newsIn(contents, logbook.receipts(), logbook.series(), view));
+    }
+
+    /** What the warehouse holds and the ledger must learn before it goes on, with the way on. */
+    static Optional<String> newsIn(
+            Contents contents, List<Receipt> entered, SortedMap<String, Long> series, LedgerView view) {
+        List<Receipt> receipts = Lists.join(contents.receipts(), entered);
+        List<Receipt> unknown = view.unknownOf(receipts);
+        SortedMap<String, Long> own = view.series();
+        Optional<String> run = unknown.stream()
+                .filter(receipt -> !isTakenByAnother(receipt, view))
+                .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")
+                .findFirst();
+        Stream<Map<String, Long>> ends = Stream.concat(Stream.of(series), unknown.stream().map(Receipt::seriesEnds));
+        return run.or(() -> ends.flatMap(all -> all.entrySet().stream())
+                        .filter(end -> end.getValue() > own.getOrDefault(end.getKey(), -1L))
+                        .map(end -> "numbers that this ledger does not know, of series '" + end.getKey() + "'")
+                        .findFirst())
+                .map(news -> "the warehouse holds %s; %s catches the ledger up. If a run was copied there by mistake, move it away instead"
+                        .formatted(news, RECOVER))
+                .or(() -> contents.damageBeyond(keysTaken(view.runs())).map(Survey::unknownDamage));
+    }
+
+    static String unknownDamage(String cause) {
+        return "%s. The ledger does not know that run. Restore the file and run %s, or move it away"
+                .formatted(cause, RECOVER);
+    }
+
+    /** A run that clients have seen committed keeps its key, whatever lies in its place. */
+    static boolean isTakenByAnother(Receipt receipt, LedgerView view) {
+        return view.run(receipt.key())
+                .filter(run -> keepsKey(run) && !run.id().equals(receipt.runId()))
+                .isPresent();
+    }
+
+    static List<String> keysTaken(List<Run> runs) {
+        return runs.stream().filter(Survey::keepsKey).map(Run::key).toList();
+    }
+
+    private static boolean keepsKey(Run run) {
+        return run.state().isCommitted() || run.state() == Run.State.VOID;
+    }
+}

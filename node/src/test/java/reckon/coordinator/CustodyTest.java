@@ -1,0 +1,243 @@
+package reckon.coordinator;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.api.NotLeaderException;
+import reckon.ledger.Run;
+import reckon.plan.Publication;
+import reckon.plan.Retention;
+
+/** No number that anyone has seen repeats, and no published file is lost, whatever is restored, lost or late. */
+@Execution(ExecutionMode.CONCURRENT)
+class CustodyTest {
+    @TempDir
+    Path root;
+
+    private Path warehouse;
+
+    @BeforeEach
+    void place() {
+        warehouse = root.resolve("warehouse");
+    }
+
+    @Test
+    void backupThatIsRestoredUnderANewClusterStopsItUntilItIsRecovered() throws Exception {
+        Path backup = root.resolve("backup");
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), backup)) {
+            lost.bill("monday");
+            lost.bill("tuesday");
+        }
+        try (Keeper fresh = founding("fresh")) {
+            assertThat(fresh.problem()).isEmpty();
+            assertThatThrownBy(() -> fresh.custody.recover(false)).hasMessageContaining("nothing to recover from");
+            copy(backup, warehouse);
+            assertThat(fresh.custody.verify()).isFalse();
+            assertThat(fresh.problem()).contains("coordinator recover");
+            assertThat(fresh.custody.recover(false)).isEqualTo(2);
+            assertThat(fresh.bill("wednesday")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void laterBackupOverARebuiltLedgersEntryIsNoticed() throws Exception {
+        Path later = root.resolve("later");
+        try (Keeper lost = Keeper.founding(root.resolve("lost"), later)) {
+            lost.bill("monday");
+            copy(later, warehouse);
+            lost.bill("tuesday");
+        }
+        try (Keeper rebuilt = founding("rebuilt")) {
+            rebuilt.custody.recover(false);
+            copy(later, warehouse);
+            assertThat(rebuilt.custody.verify()).isFalse();
+            rebuilt.custody.recover(true);
+            assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void foreignRunStopsAdmissionAndNeverTakesACommittedRunsKey() throws Exception {
+        Path trial = root.resolve("trial-warehouse");
+        try (Keeper other = Keeper.founding(root.resolve("trial"), trial)) {
+            other.bill("tuesday");
+        }
+        try (Keeper keeper = founding("own")) {
+            keeper.bill("monday");
+            copy(trial.resolve("tuesday"), warehouse.resolve("tuesday"));
+            assertThat(keeper.problem()).contains("'tuesday'", "move it away");
+            PathUtils.deleteDirectory(warehouse.resolve("tuesday"));
+            assertThat(keeper.problem()).isEmpty();
+
+            Publication own = keeper.commit("tuesday");
+            copy(trial.resolve("tuesday"), warehouse.resolve("tuesday"));
+            keeper.custody.enter(own);
+            assertThatThrownBy(() -> keeper.custody.publish(own)).hasMessageContaining("Move it away");
+            assertThat(keeper.custody.recover(false)).isZero();
+            assertThat(keeper.run("tuesday").id()).isEqualTo(own.receipt().runId());
+        }
+    }
+
+    @Test
+    void ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted() throws Exception {
+        try (Keeper forced = Keeper.resuming(root.resolve("lost"), warehouse)) {
+            assertThat(forced.problem()).contains("not mounted");
+            assertThatThrownBy(() -> forced.custody.recover(false)).hasMessageContaining("--accept-loss");
+            assertThat(warehouse).doesNotExist();
+            forced.custody.recover(true);
+            assertThat(forced.bill("monday")).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void runsThatWaitForTheirTurnOutlastTheLedger() throws Exception {
+        try (Keeper lost = founding("lost");
+                Publisher publisher = new Publisher(lost.services, lost.term)) {
+            lost.bill("sunday");
+            Files.createFile(warehouse.resolve("monday"));
+            lost.commit("monday");
+            lost.commit("tuesday");
+            Publication gone = lost.commit("wednesday");
+            assertThat(lost.custody.hasNumbersOf(lost.run("tuesday"))).isFalse();
+
+            publisher.start();
+            Keeper.await(() -> publisher.awaitNumbersOf(lost.run("wednesday")));
+            assertThat(warehouse.resolve("tuesday")).doesNotExist();
+            Files.delete(Path.of(gone.files().getFirst().location()));
+        }
+        try (Keeper rebuilt = founding("rebuilt")) {
+            Files.delete(warehouse.resolve("monday"));
+            assertThat(rebuilt.custody.recover(false)).isEqualTo(4);
+            assertThat(warehouse.resolve("monday/bills/part-00000.parquet")).hasContent("monday");
+            assertThat(warehouse.resolve("tuesday/bills/part-00000.parquet")).hasContent("tuesday");
+            assertThat(rebuilt.missing.contains(rebuilt.run("wednesday"))).isTrue();
+            assertThat(rebuilt.bill("thursday")).isEqualTo(9);
+        }
+    }
+
+    @Test
+    void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
+        Keeper deposed = founding("ledger");
+        assertThat(deposed.problem()).isEmpty();
+        Publication run = deposed.commit("night");
+        assertThat(deposed.custody.enter(run)).isTrue();
+        deposed.close();
+
+        try (Keeper successor = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            assertThat(successor.problem()).isEmpty();
+            assertThat(successor.custody.enter(run)).isTrue();
+            assertThatThrownBy(deposed.custody::verify).isInstanceOf(NotLeaderException.class);
+            assertThatThrownBy(() -> deposed.custody.makeVoid(run.receipt())).isInstanceOf(NotLeaderException.class);
+            assertThat(deposed.custody.problem()).isEmpty();
+
+            assertThat(successor.custody.publish(run)).isPresent();
+            assertThat(warehouse.resolve("night/bills/part-00000.parquet")).hasContent("night");
+            assertThat(successor.problem()).isEmpty();
+        }
+    }
+
+    @Test
+    void voidRunIsNotFinishedByALaterLedgerAndKeepsItsNumbers() throws Exception {
+        try (Keeper lost = founding("lost")) {
+            assertThat(lost.problem()).isEmpty();
+            Publication run = lost.commit("night");
+            lost.custody.enter(run);
+            copy(root.resolve("warehouse.staging"), root.resolve("staged"));
+            lost.custody.makeVoid(run.receipt());
+        }
+        // As if the leader had died just after its entry.
+        Files.delete(warehouse.resolve(".reckon/void-night.json"));
+        copy(root.resolve("staged"), root.resolve("warehouse.staging"));
+        try (Keeper rebuilt = founding("rebuilt")) {
+            rebuilt.custody.recover(false);
+            assertThat(rebuilt.run("night").state()).isEqualTo(Run.State.VOID);
+            assertThat(warehouse.resolve("night")).doesNotExist();
+            assertThat(warehouse.resolve(".reckon/void-night.json")).exists();
+            assertThat(rebuilt.bill("next")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void damagedManifestHarmsOnlyItsOwnRun() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            keeper.bill("tuesday");
+        }
+        Files.writeString(warehouse.resolve("monday/_run.json"), "");
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            assertThat(keeper.bill("wednesday")).isEqualTo(5);
+            assertThat(keeper.missing.contains(keeper.run("monday"))).isTrue();
+        }
+        try (Keeper rebuilt = founding("rebuilt")) {
+            assertThat(rebuilt.custody.recover(false)).isEqualTo(3);
+            rebuilt.retire("monday");
+            assertThat(warehouse.resolve("monday")).doesNotExist();
+
+            Files.writeString(Files.createDirectory(warehouse.resolve("unknown")).resolve("_run.json"), "{");
+            assertThat(rebuilt.problem()).contains("unknown/_run.json is damaged");
+            assertThatThrownBy(() -> rebuilt.custody.recover(true)).hasMessageContaining("move it away");
+        }
+    }
+
+    @Test
+    void damagedLastEntryIsNamedAndCanBeGivenUp() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            String last = keeper.services.warehouse().records().names("log-").getLast();
+            Files.writeString(warehouse.resolve(".reckon").resolve(last), "");
+            assertThat(keeper.problem()).contains("0000000002.json is damaged", "--accept-loss");
+            keeper.custody.recover(true);
+            assertThat(keeper.bill("tuesday")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void retiredRunThatABackupBringsBackIsRetiredAgain() throws Exception {
+        try (Keeper keeper = founding("ledger");
+                Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.custody)) {
+            keeper.bill("monday");
+            copy(warehouse, root.resolve("backup"));
+            keeper.retire("monday");
+            PathUtils.deleteDirectory(warehouse);
+            copy(root.resolve("backup"), warehouse);
+
+            housekeeping.audit();
+            assertThat(warehouse.resolve("monday")).doesNotExist();
+        }
+        try (Keeper rebuilt = founding("rebuilt")) {
+            rebuilt.custody.recover(false);
+            assertThat(rebuilt.run("monday").retention()).isNotEqualTo(Retention.KEPT);
+        }
+    }
+
+    @Test
+    void warehouseThatTakesNoWritesIsStillInStep() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+        }
+        PathUtils.deleteDirectory(root.resolve("warehouse.staging"));
+        Files.createFile(root.resolve("warehouse.staging"));
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            assertThat(keeper.custody.verify()).isTrue();
+            assertThatThrownBy(keeper.custody::requireWritable).hasMessageContaining("Cannot write");
+        }
+    }
+
+    private Keeper founding(String name) throws Exception {
+        return Keeper.founding(root.resolve(name), warehouse);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        PathUtils.copyDirectory(from, to, REPLACE_EXISTING);
+    }
+}

@@ -1,0 +1,160 @@
+package reckon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Reply;
+import reckon.ledger.Run;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.peers.Role;
+import reckon.plan.Publication;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.raft.LedgerConfig;
+import reckon.raft.LedgerListener;
+import reckon.raft.Member;
+import reckon.raft.ReplicatedLedger;
+import reckon.warehouse.Warehouse;
+
+/** One term of a ledger of one member, with its {@link Custody} of a folder. Nothing happens unless a test asks for it. */
+final class Keeper implements AutoCloseable {
+    final Services services;
+    final Majority majority;
+    final MissingRuns missing = new MissingRuns();
+    final Custody custody;
+    final long term;
+    private final Path warehouse;
+
+    private Keeper(Path folder, Path warehouse, boolean isNew) throws Exception {
+        this.warehouse = warehouse;
+        Path secrets = folder.resolve("credentials");
+        Credentials credentials =
+                Files.exists(secrets) ? new Credentials(secrets) : Certificates.create(secrets, List.of());
+        LedgerConfig config = new LedgerConfig(
+                "alone",
+                folder.resolve("ledger"),
+                List.of(new Member("alone", "127.0.0.1", portIn(folder))),
+                credentials.identity(Role.COORDINATOR));
+        boolean isLost = !isNew && !Files.exists(config.directory());
+        if (isNew) {
+            ReplicatedLedger.init(config);
+        }
+        CompletableFuture<Long> led = new CompletableFuture<>();
+        ReplicatedLedger ledger = ReplicatedLedger.start(config, new LedgerListener() {
+            @Override
+            public void leadershipGained(long gained) {
+                led.complete(gained);
+            }
+
+            @Override
+            public void leadershipLost() {}
+
+            @Override
+            public void applied(long index, Command command, Reply reply) {}
+        });
+        if (isLost) {
+            await(() -> ledger.standing().detail().contains("are empty"));
+            ledger.recover().join();
+        }
+        term = led.get(30, TimeUnit.SECONDS);
+        majority = new Majority("alone", ledger);
+        String address = warehouse.toString();
+        services = new Services(majority, null, null, Warehouse.open(address), address, folder, null, new Changes());
+        custody = new Custody(services, missing, term);
+    }
+
+    static Keeper founding(Path folder, Path warehouse) throws Exception {
+        return new Keeper(folder, warehouse, true);
+    }
+
+    /** With the ledger that the folder has, or by force if it has none. */
+    static Keeper resuming(Path folder, Path warehouse) throws Exception {
+        return new Keeper(folder, warehouse, false);
+    }
+
+    /** Commits a run that draws two numbers. */
+    Publication commit(String key) throws IOException {
+        long now = System.currentTimeMillis();
+        Reply admitted = majority.require(new Command.Admit(key, key + now, true, false, now, 0, new byte[1]));
+        String id = ((Reply.Admitted) admitted).run().id();
+        Path staged = Files.createDirectories(Path.of(warehouse + ".staging", id));
+        Path file = Files.writeString(staged.resolve("rows.parquet"), key);
+        majority.require(new Command.Publish(
+                id,
+                term,
+                0,
+                majority.read(LedgerView::series),
+                new TreeMap<>(Map.of("INV", 2L)),
+                List.of(new OutputFile("bills", file.toString(), 2, Files.size(file))),
+                "{}"));
+        return majority.read(LedgerView::unpublished).getLast();
+    }
+
+    /** Returns the run's first number. */
+    long bill(String key) throws IOException {
+        assertThat(custody.verifyWithPlaces()).as("%s", custody.problem()).isTrue();
+        Publication run = commit(key);
+        assertThat(custody.enter(run)).isTrue();
+        majority.require(new Command.MarkPublished(
+                run.receipt().runId(), custody.publish(run).orElseThrow()));
+        return run.receipt().drawn().get("INV").first();
+    }
+
+    void retire(String key) {
+        majority.require(new Command.Retire(key, true));
+        new Retiring(majority, services.warehouse(), custody).perform(run(key));
+    }
+
+    Run run(String key) {
+        return majority.read(view -> view.run(key)).orElseThrow();
+    }
+
+    /** What the look before an admission finds. */
+    String problem() {
+        var _ = custody.verifyWithPlaces();
+        return custody.problem().orElse("");
+    }
+
+    static void await(BooleanSupplier condition) {
+        long giveUp = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() - giveUp).as("waited in vain").isNegative();
+            LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+    }
+
+    /** The same at each start, and below those that outgoing connections take. */
+    private static int portIn(Path folder) throws IOException {
+        Path note = folder.resolve("port");
+        while (!Files.exists(note)) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 12_000);
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                Files.writeString(note, Integer.toString(port));
+            } catch (BindException taken) {
+                // Try another.
+            }
+        }
+        return Integer.parseInt(Files.readString(note));
+    }
+
+    @Override
+    public void close() {
+        majority.ledger().close();
+    }
+}
