@@ -22,7 +22,6 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.function.CheckedConsumer;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Draft;
 import reckon.ledger.FormerLog;
@@ -40,15 +39,12 @@ final class LedgerMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
     private final Observer observer;
-    private final CheckedConsumer<RaftStorage, IOException> beforeReading;
     private final Object lock = new Object();
     private Replica replica = new Replica();
     private volatile @Nullable Path segments;
     private volatile @Nullable Throwable failure;
 
-    /** @param beforeReading is given the storage once it is locked, and before its log is read */
-    LedgerMachine(Observer observer, CheckedConsumer<RaftStorage, IOException> beforeReading) {
-        this.beforeReading = beforeReading;
+    LedgerMachine(Observer observer) {
         this.observer = observer;
     }
 
@@ -76,7 +72,6 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
-        beforeReading.accept(storage);
         super.initialize(server, group, storage);
         segments = storage.getStorageDir().getCurrentDir().toPath();
         snapshots.init(storage);

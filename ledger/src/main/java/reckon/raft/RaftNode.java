@@ -70,7 +70,7 @@ final class RaftNode implements AutoCloseable {
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
         folder.open();
         folder.mend(GROUP.getUuid());
-        machine = new LedgerMachine(observer, _ -> {});
+        machine = new LedgerMachine(observer);
         RaftProperties properties = RatisSettings.of(self, folder.log());
         Parameters parameters = new Parameters();
         parameters.put(GatedRpcType.GATE_PARAMETER, gate, Gate.class);

@@ -228,17 +228,10 @@ public final class ReplicatedLedger implements AutoCloseable {
 
     /** Returns false once the ledger is closed. */
     private boolean live(RaftNode current) throws InterruptedException {
-<<<<<<< HEAD
-        Joining joining = new Joining(current, links, config.members());
-        try (current) {
-            while (current.isAlive() && !joining.isSuperseded()) {
-                stand(leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced()))));
-=======
         Joining joining = new Joining(current, links, known);
         try {
             while (current.isAlive() && joining.supersededBy().isEmpty() && !current.equals(dismissed)) {
-                stand(joining.step(leadership.isForced()));
->>>>>>> 046a185 (Let a coordinator mend its folder, and keep out one that missed a recovery)
+                stand(leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced()))));
                 leadership.check(current);
                 if (standing.phase() == Phase.VOTING) {
                     current.adaptElectionTimeout();
@@ -301,11 +294,7 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private RaftNode newNode() throws IOException {
-<<<<<<< HEAD
-        return new RaftNode(config, tls, leadership, links.service(this::answer));
-=======
-        return new RaftNode(new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()), absentees, tls, leadership, PeerLinks.service(this::answer));
->>>>>>> 046a185 (Let a coordinator mend its folder, and keep out one that missed a recovery)
+        return new RaftNode(new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()), absentees, tls, leadership, links.service(this::answer));
     }
 
     private void stand(Standing next) {

@@ -97,12 +97,8 @@ class StoredLedgerTest {
             @Override
             public void roleChanged() {}
         };
-<<<<<<< HEAD
         MutualTls tls = new MutualTls(config.tls());
         return new RaftNode(
-                config, tls, nobody, new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));
-=======
-        return new RaftNode(config, new Absentees(""), new MutualTls(config.tls()), nobody, PeerLinks.service(_ -> new CompletableFuture<>()));
->>>>>>> 046a185 (Let a coordinator mend its folder, and keep out one that missed a recovery)
+                config, new Absentees(config.id()), tls, nobody, new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));
     }
 }

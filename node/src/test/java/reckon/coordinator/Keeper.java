@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import reckon.ledger.Witness;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -66,7 +67,12 @@ final class Keeper implements AutoCloseable {
             public void leadershipLost() {}
 
             @Override
-            public void applied(long index, Command command, Reply reply) {}
+            public void changed() {}
+
+            @Override
+            public Witness witness() {
+                throw new AssertionError("no ledger is upgraded here");
+            }
         });
         if (isLost) {
             await(() -> ledger.standing().detail().contains("are empty"));
