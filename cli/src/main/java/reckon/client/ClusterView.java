@@ -1,17 +1,17 @@
 package reckon.client;
 
-import reckon.plan.ReckonException;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import reckon.net.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
+import reckon.net.Address;
+import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -1,14 +1,13 @@
 package reckon.client;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import reckon.plan.ReckonException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -17,6 +16,7 @@ import reckon.api.ApiJson;
 import reckon.api.Https;
 import reckon.net.Address;
 import reckon.net.Credentials;
+import reckon.plan.ReckonException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import reckon.client.Endpoint;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.client.Client;
+import reckon.client.Endpoint;
 import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
@@ -80,7 +80,11 @@ public final class LocalCluster {
     }
 
     public Client client(Duration patience) {
-        return new Client(layout().coordinators().stream().map(Address::parse).toList(), credentials(), patience, folder.resolve(NodeProcess.FOLDER));
+        return new Client(
+                layout().coordinators().stream().map(Address::parse).toList(),
+                credentials(),
+                patience,
+                folder.resolve(NodeProcess.FOLDER));
     }
 
     public List<NodeProcess> coordinators() {

@@ -2,6 +2,8 @@ package reckon.raft;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -22,6 +24,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 final class Gate implements ServerInterceptor {
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Absentees absentees;
+    private final Lock turn = new ReentrantLock(true);
     private volatile boolean open;
 
     Gate(Absentees absentees) {
@@ -59,18 +62,22 @@ final class Gate implements ServerInterceptor {
             return next.startCall(call, headers);
         }
         if (open) {
-            return new WithoutAbsentees<>(call, next.startCall(call, headers));
+            return new Admitted<>(call, next.startCall(call, headers));
         }
         call.close(Status.FAILED_PRECONDITION.withDescription("the member has not joined yet"), new Metadata());
         return new ServerCall.Listener<>() {};
     }
 
-    /** Each message is looked at, since a stream can be older than the recovery. */
-    private final class WithoutAbsentees<Q> extends SimpleForwardingServerCallListener<Q> {
+    /**
+     * Hands the library one message at a time. It checks an append's term, may then wait, and appends without looking
+     * again, so a vote or a later leader's entries must not come between. The sender of each message is looked at, since
+     * a stream can be older than a recovery.
+     */
+    private final class Admitted<Q> extends SimpleForwardingServerCallListener<Q> {
         private final ServerCall<Q, ?> call;
         private boolean refused;
 
-        WithoutAbsentees(ServerCall<Q, ?> call, ServerCall.Listener<Q> library) {
+        Admitted(ServerCall<Q, ?> call, ServerCall.Listener<Q> library) {
             super(library);
             this.call = call;
         }
@@ -81,15 +88,24 @@ final class Gate implements ServerInterceptor {
                 refused = true;
                 call.close(Status.FAILED_PRECONDITION.withDescription("the sender missed a recovery"), new Metadata());
             } else if (!refused) {
-                super.onMessage(message);
+                inTurn(() -> super.onMessage(message));
             }
         }
 
         @Override
         public void onHalfClose() {
             if (!refused) {
-                super.onHalfClose();
+                inTurn(super::onHalfClose);
             }
+        }
+    }
+
+    private void inTurn(Runnable handling) {
+        turn.lock();
+        try {
+            handling.run();
+        } finally {
+            turn.unlock();
         }
     }
 

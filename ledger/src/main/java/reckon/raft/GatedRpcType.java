@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
@@ -22,12 +26,14 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.util.ProtoUtils;
 
 /** The library's gRPC transport, except that a member behind its {@link Gate} asks for no votes, and none talks to its {@link Absentees}. Loaded by name. */
 public final class GatedRpcType implements RpcType {
@@ -45,7 +51,7 @@ public final class GatedRpcType implements RpcType {
             @Override
             public GrpcServices newRaftServerRpc(RaftServer server) {
                 GrpcServicesImpl plain = (GrpcServicesImpl) super.newRaftServerRpc(server);
-                return new GatedServices(plain, gate, new Reconnection(plain));
+                return new GatedServices(server, plain, gate, new Reconnection(plain));
             }
 
             @Override
@@ -86,7 +92,8 @@ public final class GatedRpcType implements RpcType {
         }
     }
 
-    private record GatedServices(GrpcServicesImpl plain, Gate gate, Reconnection reconnection) implements GrpcServices {
+    private record GatedServices(RaftServer server, GrpcServicesImpl plain, Gate gate, Reconnection reconnection)
+            implements GrpcServices {
         @Override
         public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
             if (!gate.isOpen()) {
@@ -96,6 +103,28 @@ public final class GatedRpcType implements RpcType {
             if (gate.absentees().contains(voter.toString())) {
                 throw new IOException(voter + " missed a recovery");
             }
+            DivisionInfo self = server.getDivision(
+                            ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+                    .getInfo();
+            FutureTask<RequestVoteReplyProto> vote = new FutureTask<>(() -> ask(voter, request));
+            Thread.ofPlatform().name("vote").daemon().start(vote);
+            // The message that ends a candidacy waits for this call, and holds up all others meanwhile.
+            while (self.isCandidate()) {
+                try {
+                    return vote.get(10, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException e) {
+                    // The library's own timeout ends the call.
+                } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                    break;
+                } catch (ExecutionException e) {
+                    throw new IOException(e.getCause());
+                }
+            }
+            throw new IOException("the election is over");
+        }
+
+        private RequestVoteReplyProto ask(RaftPeerId voter, RequestVoteRequestProto request) throws IOException {
             try {
                 RequestVoteReplyProto vote = plain.requestVote(request);
                 reconnection.answered(voter);

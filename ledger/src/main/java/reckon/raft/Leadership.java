@@ -2,6 +2,7 @@ package reckon.raft;
 
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +28,7 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     private volatile long announcedTerm;
     private volatile boolean identifying;
     private volatile @Nullable String obstacle;
+    private volatile String forcedFromId = "";
     private volatile long forcedAtIndex = NOT_FORCED;
 
     Leadership(LedgerListener listener, Submissions submissions, Supplier<@Nullable RaftNode> nodes) {
@@ -40,8 +42,9 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
     }
 
     /** The ledger then gets a new id, by which a member that missed the recovery learns that its log is void. */
-    void force(long lastIndex) {
-        forcedAtIndex = lastIndex;
+    void force(Report own) {
+        forcedFromId = own.ledgerId();
+        forcedAtIndex = own.lastIndex();
     }
 
     boolean isForced() {
@@ -66,6 +69,12 @@ final class Leadership implements LedgerMachine.Observer, AutoCloseable {
 
     /** The library tells of a step down while it is still making it, so the role is also looked at now and then. */
     void check(RaftNode node) {
+        // The new id may have come in a snapshot.
+        if (isForced()
+                && node.gate().isOpen()
+                && !List.of("", forcedFromId).contains(node.machine().read(LedgerView::ledgerId))) {
+            forcedAtIndex = NOT_FORCED;
+        }
         if (node.leadingTerm() != announcedTerm) {
             roleChanged();
         }

@@ -41,6 +41,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final Observer observer;
     private final Object lock = new Object();
     private Replica replica = new Replica();
+    private volatile @Nullable RaftStorage locked;
     private volatile @Nullable Path segments;
     private volatile @Nullable Throwable failure;
 
@@ -70,8 +71,17 @@ final class LedgerMachine extends BaseStateMachine {
         return Optional.ofNullable(failure);
     }
 
+    /** For when the server is closed. One that has failed can keep the lock, and no later one could start. */
+    void unlockFolder() throws IOException {
+        RaftStorage storage = locked;
+        if (storage != null) {
+            storage.close();
+        }
+    }
+
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
+        locked = storage;
         super.initialize(server, group, storage);
         segments = storage.getStorageDir().getCurrentDir().toPath();
         snapshots.init(storage);

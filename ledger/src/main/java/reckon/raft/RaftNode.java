@@ -95,6 +95,7 @@ final class RaftNode implements AutoCloseable {
             founder = folder.open().founder();
         } catch (IOException | RuntimeException e) {
             server.close();
+            machine.unlockFolder();
             throw new IOException(rootOf(e).toString(), e);
         }
     }
@@ -242,6 +243,10 @@ final class RaftNode implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        server.close();
+        try {
+            Closing.close(server, division);
+        } finally {
+            machine.unlockFolder();
+        }
     }
 }

@@ -1,5 +1,6 @@
 package reckon.raft;
 
+import java.io.File;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,10 +29,18 @@ final class RatisSettings {
     private RatisSettings() {}
 
     static RaftProperties of(Member self, Path log) {
-        RaftProperties properties = new RaftProperties();
+        RaftProperties properties = new RaftProperties() {
+            // As text, the folder would be split at commas.
+            @Override
+            public List<File> getFiles(String name, List<File> otherwise) {
+                return name.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+                        ? List.of(log.toFile())
+                        : super.getFiles(name, otherwise);
+            }
+        };
         network(properties, self);
         timing(properties);
-        storage(properties, log);
+        storage(properties);
         return properties;
     }
 
@@ -61,8 +70,9 @@ final class RatisSettings {
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1_000));
     }
 
-    private static void storage(RaftProperties properties, Path log) {
-        RaftServerConfigKeys.setStorageDir(properties, List.of(log.toFile()));
+    private static void storage(RaftProperties properties) {
+        // An append must be in the log when its call returns, since the gate then lets the next message in.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
         RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, LARGEST_ENTRY);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ public final class ReplicatedLedger implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLedger.class);
     private static final Duration TICK = Duration.ofMillis(50);
     private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+    private static final Duration SETTLING = Joining.BETWEEN_ROLL_CALLS.multipliedBy(3);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
     private final LedgerConfig config;
@@ -39,13 +41,13 @@ public final class ReplicatedLedger implements AutoCloseable {
     private final Set<Member> invited = ConcurrentHashMap.newKeySet();
     private final Set<Member> known = ConcurrentHashMap.newKeySet();
     private final Absentees absentees;
-    private final long startedNanos = System.nanoTime();
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread keeper =
             Thread.ofPlatform().name("ledger-keeper").daemon().unstarted(this::keep);
     private volatile @Nullable RaftNode node;
     private volatile @Nullable RaftNode dismissed;
     private volatile List<Member> firstMembers;
+    private volatile long bornNanos = System.nanoTime();
     private volatile Standing standing = new Standing(Phase.WAITING, "Starting");
 
     private ReplicatedLedger(LedgerConfig config, LedgerListener listener) throws IOException {
@@ -148,10 +150,20 @@ public final class ReplicatedLedger implements AutoCloseable {
      * Entries that only missing disks hold are lost, so the leader must then catch up from the warehouse.
      */
     public CompletableFuture<Void> recover() {
-        // A member that has just started may not yet have heard from one that its options do not name.
-        long waitNanos = startedNanos + Joining.BETWEEN_ROLL_CALLS.multipliedBy(3).toNanos() - System.nanoTime();
-        return CompletableFuture.supplyAsync(() -> node().report(), CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS))
+        return CompletableFuture.supplyAsync(this::settledReport, Thread::startVirtualThread)
                 .thenCompose(this::recover);
+    }
+
+    /** A member that has just started may not yet have heard from one that its options do not name, and then starts again. */
+    private Report settledReport() {
+        long giveUp = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+        while (!(node().isAlive() && System.nanoTime() - bornNanos > SETTLING.toNanos())) {
+            if (System.nanoTime() - giveUp > 0) {
+                throw new ReckonException(ReckonException.Kind.TRANSIENT, standing.detail());
+            }
+            LockSupport.parkNanos(TICK.toNanos());
+        }
+        return node().report();
     }
 
     private CompletableFuture<Void> recover(Report own) {
@@ -160,7 +172,9 @@ public final class ReplicatedLedger implements AutoCloseable {
                 .thenCompose(answers -> {
                     List<Report> reports = Joining.reportsOf(own, answers);
                     List<Member> members = RestartRule.membersOf(reports);
-                    List<Report> running = reports.stream().filter(one -> members.contains(one.member())).toList();
+                    List<Report> running = reports.stream()
+                            .filter(one -> members.contains(one.member()))
+                            .toList();
                     int majority = members.size() / 2 + 1;
                     if (!members.contains(own.member())) {
                         return refused(RestartRule.notAMember(own.member()));
@@ -174,10 +188,11 @@ public final class ReplicatedLedger implements AutoCloseable {
                                         .formatted(majority));
                     }
                     absentees.add(members.stream()
-                            .filter(member -> running.stream().noneMatch(one -> one.member().equals(member)))
+                            .filter(member -> running.stream()
+                                    .noneMatch(one -> one.member().equals(member)))
                             .map(Member::id)
                             .toList());
-                    leadership.force(own.lastIndex());
+                    leadership.force(own);
                     return Joining.askAll(
                                     links,
                                     running.stream().map(Report::member).toList(),
@@ -195,7 +210,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         }
         if (question.wish() == Wish.FORCE) {
             absentees.add(question.from().absentees());
-            leadership.force(current.report().lastIndex());
+            leadership.force(current.report());
         } else if (current.gate().isOpen() && question.from().absentees().contains(config.id())) {
             dismissed = current;
         }
@@ -228,6 +243,7 @@ public final class ReplicatedLedger implements AutoCloseable {
 
     /** Returns false once the ledger is closed. */
     private boolean live(RaftNode current) throws InterruptedException {
+        bornNanos = System.nanoTime();
         Joining joining = new Joining(current, links, known);
         try {
             while (current.isAlive() && joining.supersededBy().isEmpty() && !current.equals(dismissed)) {
@@ -294,7 +310,12 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private RaftNode newNode() throws IOException {
-        return new RaftNode(new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()), absentees, tls, leadership, links.service(this::answer));
+        return new RaftNode(
+                new LedgerConfig(config.id(), config.directory(), firstMembers, config.tls()),
+                absentees,
+                tls,
+                leadership,
+                links.service(this::answer));
     }
 
     private void stand(Standing next) {

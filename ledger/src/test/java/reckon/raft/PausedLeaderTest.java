@@ -53,7 +53,7 @@ class PausedLeaderTest {
             cluster.stop("c0");
             Process process = startAsProcess(cluster.config("c0"), 250);
             try {
-                cluster.await("c0 to join", () -> hasSaid("NoOp"));
+                cluster.await("c0 to join", () -> hasSaid("VOTING"));
                 makeLeader(cluster);
                 signal(process, "STOP");
                 cluster.stop("c1", "c2");

@@ -99,6 +99,10 @@ class StoredLedgerTest {
         };
         MutualTls tls = new MutualTls(config.tls());
         return new RaftNode(
-                config, new Absentees(config.id()), tls, nobody, new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));
+                config,
+                new Absentees(config.id()),
+                tls,
+                nobody,
+                new PeerLinks(tls.forClient()).service(_ -> new CompletableFuture<>()));
     }
 }

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.ledger.Reply;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import reckon.api.RunStatus;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
+import reckon.ledger.Reply;
 import reckon.ledger.Run;
 import reckon.net.Sha256;
 import reckon.plan.ReckonException;

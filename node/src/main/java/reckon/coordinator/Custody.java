@@ -2,14 +2,10 @@ package reckon.coordinator;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import reckon.plan.TaskReport.OutputFile;
-import reckon.warehouse.Contents;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +16,9 @@ import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
@@ -188,7 +186,9 @@ final class Custody {
 
     /** Gives a committed run its entry, even if it has to wait for its turn. Returns false if another writer came first. */
     synchronized boolean enter(Publication run) {
-        if (!isEntered(run) && isCommitted(run) && append(run.receipt().seriesEnds(), run).isPresent()) {
+        if (!isEntered(run)
+                && isCommitted(run)
+                && append(run.receipt().seriesEnds(), run).isPresent()) {
             entered.put(run.receipt().runId(), run.files());
             services.changes().signal();
         }

@@ -9,7 +9,11 @@ record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admiss
         scheduler.start();
         Admission admission = new Admission(services, publisher, scheduler);
         Chores.start("replanning", services, publisher, new Replanning(services.majority(), admission, term));
-        Chores.start("retiring", services, publisher, new Retiring(services.majority(), services.warehouse(), publisher.custody()));
+        Chores.start(
+                "retiring",
+                services,
+                publisher,
+                new Retiring(services.majority(), services.warehouse(), publisher.custody()));
         return new Leadership(
                 publisher,
                 scheduler,

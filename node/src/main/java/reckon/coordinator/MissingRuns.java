@@ -2,12 +2,12 @@ package reckon.coordinator;
 
 import static java.util.stream.Collectors.toSet;
 
-import reckon.warehouse.Contents;
 import java.util.List;
 import java.util.Set;
 import reckon.ledger.Run;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
+import reckon.warehouse.Contents;
 
 /** The runs that the ledger has published and the warehouse does not have. Safe for any thread. */
 final class MissingRuns {

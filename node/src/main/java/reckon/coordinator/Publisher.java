@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import reckon.ledger.Run;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;

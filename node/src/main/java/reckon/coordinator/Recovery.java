@@ -61,6 +61,12 @@ final class Recovery {
         } while (taken.isEmpty());
         List<Receipt> unknown = finishUnknown(before, warehouse.contents());
         majority.require(new Command.CatchUp(unknown));
+        if (survey.wasForced()) {
+            // One may have been cancelled, or have failed, in an entry that is lost.
+            majority.read(LedgerView::undecided)
+                    .forEach(run -> majority.apply(new Command.Fail(
+                            run.id(), term, "The ledger was recovered while the run was open. Submit it again", "")));
+        }
         majority.require(new Command.Bind(taken.get().mark(), taken.get().series()));
         return runIds(unknown).size();
     }
@@ -82,8 +88,9 @@ final class Recovery {
         }
         Logbook.Entry last = survey.logbook().last();
         if (isEmptyAndFoundedByThisLedger(last) && survey.contents().receipts().isEmpty()) {
-            throw refusal("the warehouse %s was empty when this ledger met it, so there is nothing to recover from. Mount or restore the right one. If it is lost for good, run %s"
-                    .formatted(address, Survey.ACCEPT_LOSS));
+            throw refusal(
+                    "the warehouse %s was empty when this ledger met it, so there is nothing to recover from. Mount or restore the right one. If it is lost for good, run %s"
+                            .formatted(address, Survey.ACCEPT_LOSS));
         }
     }
 
@@ -110,9 +117,10 @@ final class Recovery {
                 && majority.read(view -> !view.unknownOf(receipts).isEmpty()
                         || Survey.newsIn(contents, List.of(), entries.series(), view)
                                 .isPresent())) {
-            throw refusal(("This ledger has committed run '%s', and another has used the warehouse since, perhaps with the"
-                            + " same numbers. Stop these coordinators, and recover those others or new ones.")
-                    .formatted(stranded.get().key()));
+            throw refusal(
+                    ("This ledger has committed run '%s', and another has used the warehouse since, perhaps with the"
+                                    + " same numbers. Stop these coordinators, and recover those others or new ones.")
+                            .formatted(stranded.get().key()));
         }
     }
 

@@ -1,9 +1,9 @@
 package reckon.coordinator;
 
-import java.util.SortedMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -45,9 +45,7 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                 Route.post(
                         "/v1/coordinators/recover",
                         _ -> Optional.of(await(services.majority().ledger().recover()))),
-                Route.post(
-                        "/v1/coordinators/catch-up",
-                        request -> Optional.of(catchUp(request.bodyAs(CatchUp.class)))),
+                Route.post("/v1/coordinators/catch-up", request -> Optional.of(catchUp(request.bodyAs(CatchUp.class)))),
                 Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())));
     }
 

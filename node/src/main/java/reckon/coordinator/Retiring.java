@@ -4,11 +4,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import reckon.plan.ReckonException;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -16,6 +15,7 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.warehouse.Warehouse;
 
@@ -44,7 +44,8 @@ record Retiring(Majority majority, Warehouse warehouse, Custody custody) impleme
     @Override
     public void perform(Run run) {
         if (!custody.verify()) {
-            throw new ReckonException(ReckonException.Kind.DATA, custody.problem().orElse("the warehouse is not in step"));
+            throw new ReckonException(
+                    ReckonException.Kind.DATA, custody.problem().orElse("the warehouse is not in step"));
         }
         delete(run, Retention.RETIRED);
         majority.require(new Command.MarkRetired(run.id()));

@@ -51,7 +51,8 @@ record RunViews(
                         : progress.map(known -> known.view().progress()).orElse(0.0),
                 showsNumbers
                         ? waitingFor(run, state, progress)
-                        : "the warehouse to record its numbers" + publisher.problem().map(": "::concat).orElse(""),
+                        : "the warehouse to record its numbers"
+                                + publisher.problem().map(": "::concat).orElse(""),
                 isMissing ? missing(run) : errorOf(run),
                 state == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !isMissing
                         ? services.warehouse().locationOf(run.key())

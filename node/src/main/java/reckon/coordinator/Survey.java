@@ -109,7 +109,19 @@ record Survey(
                             + " there are no others, run %s")
                     .formatted(last.mark().epoch(), known.epoch(), RECOVER));
         }
-        return services.majority().read(view -> newsIn(contents, logbook.receipts(), logbook.series(), view));
+        return services.majority()
+                .read(view -> newsIn(contents, logbook.receipts(), logbook.series(), view))
+                .or(() -> Optional.of("the ledger was forced to go on, and may have lost entries; " + RECOVER
+                                + " finishes that")
+                        .filter(_ -> wasForced()));
+    }
+
+    /** A forced recovery gives the ledger a new id, which it has not written into the logbook before it has caught up. */
+    boolean wasForced() {
+        String id = services.majority().read(LedgerView::ledgerId);
+        return logbook.entries().stream()
+                .anyMatch(
+                        entry -> entry.mark().equals(known) && !entry.ledgerId().equals(id));
     }
 
     /** What the warehouse holds and the ledger must learn before it goes on, with the way on. */
@@ -122,13 +134,15 @@ record Survey(
                 .filter(receipt -> !isTakenByAnother(receipt, view))
                 .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")
                 .findFirst();
-        Stream<Map<String, Long>> ends = Stream.concat(Stream.of(series), unknown.stream().map(Receipt::seriesEnds));
+        Stream<Map<String, Long>> ends =
+                Stream.concat(Stream.of(series), unknown.stream().map(Receipt::seriesEnds));
         return run.or(() -> ends.flatMap(all -> all.entrySet().stream())
                         .filter(end -> end.getValue() > own.getOrDefault(end.getKey(), -1L))
                         .map(end -> "numbers that this ledger does not know, of series '" + end.getKey() + "'")
                         .findFirst())
-                .map(news -> "the warehouse holds %s; %s catches the ledger up. If a run was copied there by mistake, move it away instead"
-                        .formatted(news, RECOVER))
+                .map(news ->
+                        "the warehouse holds %s; %s catches the ledger up. If a run was copied there by mistake, move it away instead"
+                                .formatted(news, RECOVER))
                 .or(() -> contents.damageBeyond(keysTaken(view.runs())).map(Survey::unknownDamage));
     }
 

@@ -29,7 +29,7 @@ record WarehouseWitness(Warehouse warehouse, String address) implements Witness 
         boolean isEntered = warehouse
                 .find(run.key())
                 .map(found -> found.receipt())
-                .or(() -> logbook.last().flatMap(last -> Optional.ofNullable(last.run())))
+                .or(() -> Optional.ofNullable(logbook.read(known).last()).map(Logbook.Entry::run))
                 .filter(receipt -> receipt.runId().equals(run.id()))
                 .isPresent();
         if (isEntered) {

@@ -4,8 +4,6 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +11,10 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.api.NotLeaderException;
+import reckon.ledger.Command;
 import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Retention;
@@ -126,6 +127,23 @@ class CustodyTest {
     }
 
     @Test
+    void openRunDoesNotGoOnAfterARecoveryThatMayHaveLostItsEnd() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            keeper.admit("open");
+            keeper.custody.recover(false);
+            assertThat(keeper.run("open").state()).isEqualTo(Run.State.RUNNING);
+            keeper.majority.require(new Command.Identify("forced"));
+        }
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            assertThat(keeper.problem()).contains("coordinator recover");
+            keeper.custody.recover(false);
+            assertThat(keeper.run("open").state()).isEqualTo(Run.State.FAILED);
+            assertThat(keeper.bill("open")).isEqualTo(3);
+        }
+    }
+
+    @Test
     void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
         Keeper deposed = founding("ledger");
         assertThat(deposed.problem()).isEmpty();
@@ -183,7 +201,8 @@ class CustodyTest {
             rebuilt.retire("monday");
             assertThat(warehouse.resolve("monday")).doesNotExist();
 
-            Files.writeString(Files.createDirectory(warehouse.resolve("unknown")).resolve("_run.json"), "{");
+            Files.writeString(
+                    Files.createDirectory(warehouse.resolve("unknown")).resolve("_run.json"), "{");
             assertThat(rebuilt.problem()).contains("unknown/_run.json is damaged");
             assertThatThrownBy(() -> rebuilt.custody.recover(true)).hasMessageContaining("move it away");
         }

@@ -126,13 +126,14 @@ class HostileTextsTest {
 
     private void checkWarehouse(Warehouse warehouse, LedgerView view) {
         Logbook logbook = new Logbook(warehouse);
-        Logbook.Entry last = logbook.takeOver(null, null, "id", view.series()).orElseThrow();
+        Logbook.Entry last =
+                logbook.takeOver(logbook.read(null), null, "id", view.series()).orElseThrow();
         for (Run run : view.published().all().stream().limit(5).toList()) {
             Receipt receipt = run.receipt("id", 1, view.series()).with(Retention.KEPT);
             Publication publication = new Publication(receipt, List.of());
             last = logbook.append(last, view.series(), publication).orElseThrow();
-            logbook.finish(last, publication);
-            assertThat(new Logbook(warehouse).last()).contains(last);
+            warehouse.publish(publication);
+            assertThat(new Logbook(warehouse).read(null).last()).isEqualTo(last);
             assertThat(warehouse.find(run.key()).orElseThrow().receipt()).isEqualTo(receipt);
             published++;
         }

@@ -2,7 +2,6 @@ package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import reckon.ledger.Witness;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -22,6 +21,7 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.ledger.Witness;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
 import reckon.peers.Role;
@@ -94,11 +94,16 @@ final class Keeper implements AutoCloseable {
         return new Keeper(folder, warehouse, false);
     }
 
-    /** Commits a run that draws two numbers. */
-    Publication commit(String key) throws IOException {
+    /** Returns the run's id. */
+    String admit(String key) {
         long now = System.currentTimeMillis();
         Reply admitted = majority.require(new Command.Admit(key, key + now, true, false, now, 0, new byte[1]));
-        String id = ((Reply.Admitted) admitted).run().id();
+        return ((Reply.Admitted) admitted).run().id();
+    }
+
+    /** Commits a run that draws two numbers. */
+    Publication commit(String key) throws IOException {
+        String id = admit(key);
         Path staged = Files.createDirectories(Path.of(warehouse + ".staging", id));
         Path file = Files.writeString(staged.resolve("rows.parquet"), key);
         majority.require(new Command.Publish(

@@ -33,7 +33,8 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
 
     private static Contents read(String name, Function<String, Optional<Manifest>> reader) {
         try {
-            return new Contents(reader.apply(name).map(Manifest::receipt).stream().toList(), List.of());
+            return new Contents(
+                    reader.apply(name).map(Manifest::receipt).stream().toList(), List.of());
         } catch (ReckonException e) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;

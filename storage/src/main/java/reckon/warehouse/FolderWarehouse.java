@@ -1,6 +1,5 @@
 package reckon.warehouse;
 
-import java.util.Collection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystemException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,9 @@ final class FolderWarehouse implements Warehouse {
         Path target = layout.run(receipt.key());
         try {
             Optional<Manifest> found = read(target, false);
-            if (found.isEmpty() || (isPartial(target, receipt) && missing(receipt.runId(), publication.files()).isEmpty())) {
+            if (found.isEmpty()
+                    || (isPartial(target, receipt)
+                            && missing(receipt.runId(), publication.files()).isEmpty())) {
                 draftAndRename(publication, target);
             }
             read(target, false)

@@ -1,27 +1,26 @@
 package reckon.warehouse;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Collections;
-import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Json;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
-import reckon.plan.Retention;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
@@ -71,7 +70,9 @@ public final class Logbook {
         }
 
         public List<Receipt> receipts() {
-            return entries.stream().flatMap(entry -> Stream.ofNullable(entry.run())).toList();
+            return entries.stream()
+                    .flatMap(entry -> Stream.ofNullable(entry.run()))
+                    .toList();
         }
     }
 
@@ -116,7 +117,8 @@ public final class Logbook {
                 .flatMap(Optional::stream)
                 .toList();
         damage.keySet().retainAll(own.values());
-        Entry last = entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
+        Entry last =
+                entries.isEmpty() || !entries.getLast().mark().warehouseId().equals(id) ? null : entries.getLast();
         return new Reading(entries, last, length, List.copyOf(damage.values()));
     }
 
@@ -195,7 +197,11 @@ public final class Logbook {
         WarehouseMark mark = new WarehouseMark(
                 last.mark().warehouseId(), last.mark().epoch(), last.mark().entry() + 1);
         Entry entry = new Entry(
-                mark, last.ledgerId(), Names.unique(), merged(last.series(), series), run == null ? null : run.receipt());
+                mark,
+                last.ledgerId(),
+                Names.unique(),
+                merged(last.series(), series),
+                run == null ? null : run.receipt());
         return endsAt(last) ? write(entry, run == null ? List.of() : run.files()) : Optional.empty();
     }
 

@@ -1,12 +1,12 @@
 package reckon.warehouse;
 
-import java.util.Optional;
 import java.io.CharConversionException;
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;

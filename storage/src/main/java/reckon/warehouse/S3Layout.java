@@ -1,8 +1,8 @@
 package reckon.warehouse;
 
 import java.util.List;
-import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.ReckonException;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 
 /** The places of a warehouse on an object store. Files stay where attempts put them, and only manifests are inside. */
@@ -32,7 +32,8 @@ record S3Layout(S3Address warehouse) {
                 .map(file -> {
                     List<String> parts = List.of(file.location().split("/", -1));
                     List<String> runTableAndName = parts.subList(Math.max(0, parts.size() - 3), parts.size());
-                    return file.at(data().resolve(String.join("/", runTableAndName)).toString());
+                    return file.at(
+                            data().resolve(String.join("/", runTableAndName)).toString());
                 })
                 .toList();
     }

@@ -1,8 +1,6 @@
 package reckon.warehouse;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 

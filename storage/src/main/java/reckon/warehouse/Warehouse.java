@@ -1,8 +1,8 @@
 package reckon.warehouse;
 
-import java.util.Collection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

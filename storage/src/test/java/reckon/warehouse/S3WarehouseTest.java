@@ -248,7 +248,9 @@ class S3WarehouseTest extends WarehouseContract {
         S3Address original = layout.warehouse();
         layout = new S3Layout(server.newBucket().resolve("restored/bills"));
         for (S3Store.Listed object : store.list(original.bucket(), "")) {
-            String key = object.address().key().replaceFirst(original.key(), layout.warehouse().key());
+            String key = object.address()
+                    .key()
+                    .replaceFirst(original.key(), layout.warehouse().key());
             store.put(
                     new S3Address(layout.warehouse().bucket(), key),
                     read(object.address().toString()).getBytes(UTF_8));

@@ -3,7 +3,6 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.join;
 
-import org.apache.commons.io.file.PathUtils;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -79,8 +79,12 @@ class LocalClusterGuardsTest {
         PathUtils.copyDirectory(cluster.credentials().folder(), copy.resolve("credentials"));
         String refusal = "the cluster in " + cluster.folder() + " answers";
 
-        assertThat(Reckon.call("series", "start", "COPY", 5, "--cluster", copy).expect(2).err()).contains(refusal);
-        assertThat(Reckon.call("cluster", "start", "--dir", copy).expect(2).err()).contains(refusal);
+        assertThat(Reckon.call("series", "start", "COPY", 5, "--cluster", copy)
+                        .expect(2)
+                        .err())
+                .contains(refusal);
+        assertThat(Reckon.call("cluster", "start", "--dir", copy).expect(2).err())
+                .contains(refusal);
         assertThat(copy.resolve("pids")).doesNotExist();
     }
 

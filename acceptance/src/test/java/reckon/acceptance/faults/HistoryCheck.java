@@ -241,7 +241,9 @@ final class HistoryCheck {
             Event.Run last = finalRuns.get(run.key());
             boolean wonInTheEnd = last != null && last.committed() && last.id().equals(run.id());
             if (run.committed()
-                    && !(wonInTheEnd && (run.isWithheld() || Objects.requireNonNull(last).series().equals(run.series())))) {
+                    && !(wonInTheEnd
+                            && (run.isWithheld()
+                                    || Objects.requireNonNull(last).series().equals(run.series())))) {
                 broke(Violation.Promise.NEVER_CHANGES_OR_REPEATS, run + " ended as " + last, report.span());
             } else if (run.state().equals("failed") && wonInTheEnd) {
                 broke(
