@@ -152,6 +152,9 @@ final class Gateways {
             try {
                 return request.apply(gateway);
             } catch (S3Exception e) {
+                if (!isFromTheStore(e)) {
+                    gateway.shun();
+                }
                 boolean mayLackProvider = e.statusCode() == FORBIDDEN && credentials.isAnonymous() && attempt == 1;
                 if (hasExpired(e) || mayLackProvider) {
                     credentials.searchAgain();
@@ -211,6 +214,11 @@ final class Gateways {
                 || List.of(408, 409, 429).contains(e.statusCode())
                 || List.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
                         .contains(code);
+    }
+
+    /** A proxy before the store gives no code. */
+    static boolean isFromTheStore(S3Exception e) {
+        return !codeOf(e).isEmpty();
     }
 
     private static boolean hasExpired(S3Exception e) {

@@ -116,12 +116,13 @@ public final class S3Store {
             try {
                 HeadObjectResponse head =
                         client.headObject(it -> it.bucket(object.bucket()).key(object.key()));
+                if (head.contentLength() == null || head.eTag() == null) {
+                    throw new EOFException("the answer lacks a size or an ETag");
+                }
                 return Optional.of(new Listed(object, head.contentLength(), head.eTag()));
             } catch (S3Exception e) {
-                if (e.statusCode() == NOT_FOUND) {
-                    return Optional.empty();
-                }
-                // The answer has no body to say what is wrong, such as an expired token. That of a read has.
+                // The answer has no body to tell a missing object from an expired token or a lost route. That of a read
+                // has.
                 return parse(
                         client,
                         object,
@@ -184,11 +185,13 @@ public final class S3Store {
                     it.bucket(object.bucket()).key(object.key()).range(range).ifMatch(version))) {
                 if (!Long.valueOf(length).equals(in.response().contentLength())) {
                     in.abort();
-                    throw new ReckonException(ReckonException.Kind.DATA, object + " does not have " + range);
+                    // The version has these bytes, so the answer was cut off or is not the store's.
+                    throw new EOFException("the answer does not have " + range);
                 }
                 return new Download(in, length);
             } catch (S3Exception e) {
-                if (e.statusCode() == PRECONDITION_FAILED || e.statusCode() == NOT_FOUND) {
+                if (e.statusCode() == PRECONDITION_FAILED
+                        || (e.statusCode() == NOT_FOUND && Gateways.isFromTheStore(e))) {
                     throw new ReckonException(ReckonException.Kind.DATA, object + " was changed or deleted", e);
                 }
                 throw e;
@@ -215,6 +218,13 @@ public final class S3Store {
             throws IOException {
         try (ResponseInputStream<GetObjectResponse> in =
                 client.getObject(it -> it.bucket(object.bucket()).key(object.key()))) {
+            if (in.response().contentLength() == null
+                    && in.response()
+                            .sdkHttpResponse()
+                            .firstMatchingHeader("Transfer-Encoding")
+                            .isEmpty()) {
+                throw new EOFException("the answer does not say where it ends");
+            }
             return Optional.of(parser.apply(in));
         } catch (NoSuchKeyException e) {
             return Optional.empty();

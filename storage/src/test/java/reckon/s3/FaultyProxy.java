@@ -35,6 +35,10 @@ public final class FaultyProxy implements AutoCloseable {
         /** The store does the work, and the client never learns. */
         LOSE_ANSWER,
         CUT_ANSWER,
+        /** The answer ends after its first line. */
+        CUT_HEADERS,
+        /** As a proxy answers while its route has no backend. */
+        NO_ROUTE,
         /** Takes the whole request, and passes it on only at the next release, or when the proxy is closed. */
         HOLD
     }
@@ -42,6 +46,9 @@ public final class FaultyProxy implements AutoCloseable {
     private static final Pattern LENGTH = Pattern.compile("(?im)^content-length: *(\\d+)");
     private static final String SLOW_DOWN = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 36\r\n\r\n"
             + "<Error><Code>SlowDown</Code></Error>";
+
+    private static final String NO_PAGE =
+            "HTTP/1.1 404 Not Found\r\nConnection: close\r\nContent-Length: 18\r\n\r\n404 page not found";
 
     public final AtomicInteger requests = new AtomicInteger();
     public final Queue<String> requestLines = new ConcurrentLinkedQueue<>();
@@ -112,11 +119,14 @@ public final class FaultyProxy implements AutoCloseable {
             if (fault == Fault.FLIP_REQUEST && body.length > 0) {
                 body[body.length / 2] ^= 1;
             }
-            byte[] answer = fault == Fault.THROTTLE ? SLOW_DOWN.getBytes(ISO_8859_1) : forward(head, body, fault);
+            byte[] answer = fault == Fault.THROTTLE || fault == Fault.NO_ROUTE
+                    ? (fault == Fault.THROTTLE ? SLOW_DOWN : NO_PAGE).getBytes(ISO_8859_1)
+                    : forward(head, body, fault);
             int sent = switch (fault) {
                 case LOSE_ANSWER -> 0;
                 case CUT_ANSWER -> answer.length - 20;
-                case NONE, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
+                case CUT_HEADERS -> new String(answer, ISO_8859_1).indexOf('\n') + 1;
+                case NONE, NO_ROUTE, THROTTLE, SILENCE, CUT_REQUEST, FLIP_REQUEST, HOLD -> answer.length;
             };
             client.getOutputStream().write(answer, 0, sent);
         } catch (IOException | InterruptedException e) {

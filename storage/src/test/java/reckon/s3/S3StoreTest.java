@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,6 +141,26 @@ class S3StoreTest {
                     .hasMessageContaining("s3://absent/key");
             assertThat(proxy.requests).hasValue(1);
             assertThat(store.parse(bucket.resolve("absent"), InputStream::read)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT_HEADERS", "NO_ROUTE"})
+    void anAnswerThatIsCutOrNotTheStoresSaysNothingOfTheObject(Fault fault) throws IOException {
+        S3Address object = bucket.resolve("input");
+        server.store().put(object, new byte[] {7, 8});
+        AtomicBoolean spoil = new AtomicBoolean(true);
+        try (FaultyProxy proxy = new FaultyProxy(server.endpoint(), _ -> spoil.getAndSet(false) ? fault : Fault.NONE)) {
+            S3Store store = new S3Store(server.settings(S3Settings.DEFAULT_TIMEOUT, proxy.endpoint()));
+            String version = store.head(object).orElseThrow().version();
+            spoil.set(true);
+            ByteBuffer bytes = ByteBuffer.allocate(2);
+            store.read(object, version, 0, 2).copy(0, 2, bytes);
+            assertThat(bytes.array()).containsExactly(7, 8);
+            spoil.set(true);
+            assertThat(store.parse(object, InputStream::readAllBytes).orElseThrow())
+                    .containsExactly(7, 8);
+            assertThat(proxy.faults).hasValue(3);
         }
     }
 
