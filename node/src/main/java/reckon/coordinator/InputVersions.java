@@ -36,17 +36,11 @@ record InputVersions(Records records, InputFiles input) {
         }
         List<Scanned> scans = scansOf(reports);
         if (active.run().state().isCommitted()) {
-            // It is being made again, and keeps the record that it was committed with.
-            InputRecord read = InputRecord.of(input.root(), sources, scans);
-            input.mixedIn(storedRecordOf(active.run()).map(read::and).orElse(read), pinned)
-                    .ifPresent(path -> {
-                        throw new ReckonException(ReckonException.Kind.DATA, path + " has changed since the commit");
-                    });
+            requireAsCommitted(active.run(), night, sources, InputRecord.of(input.root(), sources, scans));
             return night;
         }
         byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
-        new Delivery(input, active.plan().request().expect())
-                .requireFinished(sources, active.run().admittedAtMillis());
+        new Delivery(input, active.plan().request().expect()).requireFinished(sources);
 
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
         Night sampled = night.read(scans, name);
@@ -78,6 +72,25 @@ record InputVersions(Records records, InputFiles input) {
             }
         }
         return "";
+    }
+
+    /** A run that is made again keeps its record. If that was lost with its files, they must be as they were pinned. */
+    private void requireAsCommitted(Run run, Night night, List<Source> sources, InputRecord read) {
+        boolean lost = !night.input().isEmpty() && !records.exists(night.input());
+        InputRecord all = lost ? read : storedRecordOf(run).map(read::and).orElse(read);
+        input.mixedIn(all, InputRecord.pinnedFiles(sources))
+                .or(() -> lost ? input.notAsPinned(sources) : Optional.empty())
+                .ifPresent(path -> {
+                    throw new ReckonException(
+                            ReckonException.Kind.DATA,
+                            path + " has changed since the commit"
+                                    + (lost
+                                            ? ", or was copied without its time, and the warehouse has lost the record that could tell"
+                                            : ""));
+                });
+        if (lost) {
+            records.create(night.input(), read.encode());
+        }
     }
 
     static List<Scanned> scansOf(List<TaskReport> reports) {

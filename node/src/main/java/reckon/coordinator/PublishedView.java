@@ -55,7 +55,7 @@ public final class PublishedView {
         return new PublishedView(ledger.view().published(), warehouse, null, replaces);
     }
 
-    /** As in DuckDB, a file that two paths match is there twice. */
+    /** A file that two paths match is there twice, and is read once. */
     public List<PublishedFile> filesOf(SourceSpec spec) {
         List<PublishedPath> paths =
                 spec.globs().stream().map(PublishedPath::new).toList();

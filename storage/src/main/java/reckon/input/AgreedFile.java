@@ -55,19 +55,19 @@ record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layout layou
                 .toList();
     }
 
-    /** Throws the failure of a file that no site could read, or of a site that could read none if no other has any. */
+    /** Throws the failure of a wanted file, unless only one copy is out of reach and another is not. */
     static void requireReadable(
             List<AgreedFile> files, List<Survey> surveys, List<String> machines, Predicate<String> wanted) {
         Set<String> readable = files.stream().map(file -> file.file.path()).collect(Collectors.toSet());
         for (int site = 0; site < surveys.size(); site++) {
             for (Unreadable copy : surveys.get(site).unreadable()) {
                 ReckonException failure = copy.on(machines.isEmpty() ? "" : machines.get(site));
-                if (copy.path().isEmpty()
-                        ? files.isEmpty()
-                        : wanted.test(copy.path()) && !readable.contains(copy.path())) {
+                boolean hasStandIn = copy.ofThisCopy()
+                        && (copy.path().isEmpty() ? !files.isEmpty() : readable.contains(copy.path()));
+                if (!hasStandIn && (copy.path().isEmpty() || wanted.test(copy.path()))) {
                     throw failure;
                 }
-                LoggerFactory.getLogger(AgreedFile.class).warn("A copy is passed over. {}", failure.getMessage());
+                LoggerFactory.getLogger(AgreedFile.class).warn("A file is passed over. {}", failure.getMessage());
             }
         }
     }

@@ -31,7 +31,7 @@ final class BucketStore implements Store {
     }
 
     @Override
-    public List<Entry> list(List<Glob> globs) {
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
             Listing listing = new Listing(glob, root.folderPrefix());
@@ -49,7 +49,8 @@ final class BucketStore implements Store {
                             forEach(log, entry -> listing.notice(entry.path()));
                         }
                     },
-                    parallelism()));
+                    parallelism(),
+                    onForeign));
         }
         return List.copyOf(found.values());
     }

@@ -159,11 +159,11 @@ public final class Catalog implements AutoCloseable {
         ReadOptions options = new ReadOptions(spec, database);
         List<PublishedFile> named = spec.published()
                 ? published.apply(spec).stream()
+                        .distinct()
                         .sorted(Comparator.comparing(PublishedFile::path))
                         .toList()
                 : List.of();
-        SurveyRequest request =
-                new SurveyRequest(rootOf(spec), spec, named.stream().distinct().toList());
+        SurveyRequest request = new SurveyRequest(rootOf(spec), spec, named);
         SortedMap<String, Survey> byMachine = isOnMachines(spec) ? surveysOf(request) : new TreeMap<>();
         List<String> holders = List.copyOf(byMachine.keySet());
         List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
@@ -177,17 +177,21 @@ public final class Catalog implements AutoCloseable {
         }
         if (!spec.published()) {
             Copies.refusePacked(files);
+            HivePartitions.refuseHiddenKeys(files, spec);
             delivered.put(spec, files);
         }
         examples.put(
                 spec,
                 AgreedFile.examples(files).stream().filter(AgreedFile::hasRows).toList());
-        List<Source.Field> partitions = HivePartitions.fieldsOf(files, options);
+        List<AgreedFile> keyed =
+                files.stream().anyMatch(AgreedFile::hasRows) ? Lists.filter(files, AgreedFile::hasRows) : files;
+        List<Source.Field> partitions = HivePartitions.fieldsOf(keyed, options);
 
         List<Source.Field> fields = SharedFields.of(spec.format(), files, surveys, partitions, options);
         Map<String, TextOrders.Reason> misleading = new HashMap<>();
-        HivePartitions.numbersAsText(files, partitions, options)
-                .forEach((key, sentence) -> misleading.put(key, new TextOrders.Reason(sentence, false)));
+        HivePartitions.numbersAsText(keyed, partitions, options)
+                .forEach((key, sentence) ->
+                        misleading.put(key, new TextOrders.Reason(sentence, TextOrders.Doubt.NUMBERS)));
         numbersAsText.put(spec, misleading);
         SortedMap<String, String> dialect = new TreeMap<>();
         if (spec.format() == SourceSpec.Format.CSV) {
@@ -196,9 +200,17 @@ public final class Catalog implements AutoCloseable {
             admission.reasonsForText().forEach((column, reason) -> {
                 boolean respelt = reason.content() == TextReason.Content.OTHER_SPELLING;
                 if (respelt || reason.content() == TextReason.Content.VALUES) {
-                    misleading.put(column, new TextOrders.Reason(reason.sentence(column) + CsvHints.ADVICE, respelt));
+                    misleading.put(
+                            column,
+                            new TextOrders.Reason(
+                                    reason.sentence(column) + CsvHints.ADVICE,
+                                    respelt ? TextOrders.Doubt.OTHER_SPELLING : TextOrders.Doubt.NUMBERS));
                 }
             });
+            admission
+                    .possibleCodes()
+                    .forEach((column, sentence) ->
+                            misleading.put(column, new TextOrders.Reason(sentence, TextOrders.Doubt.CODES)));
             CsvHints.keep(admission, dialect);
             files = admission.files();
         }

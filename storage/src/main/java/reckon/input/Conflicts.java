@@ -2,6 +2,7 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +11,12 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.input.csv.CsvDialect;
 import reckon.plan.ReckonException;
+import reckon.plan.Type;
 import reckon.sql.Sql;
+import reckon.sql.Types;
 
 /** What is wrong with files of one source together, though each is right by itself. */
 final class Conflicts {
@@ -29,6 +33,7 @@ final class Conflicts {
     static void refuseColumns(List<AgreedFile> examples, Set<String> read) {
         Map<String, AgreedFile> withUnit = new HashMap<>();
         Map<String, AgreedFile> withNamesake = new HashMap<>();
+        Map<String, AgreedFile> withNestedNamesake = new HashMap<>();
         for (AgreedFile file : examples) {
             Set<String> keys = file.layout().fields().stream()
                     .map(field -> Layout.keyOf(field.name()))
@@ -46,6 +51,9 @@ final class Conflicts {
                     }
                     withNamesake.putIfAbsent(Layout.keyOf(renamed.group(1)), file);
                     withNamesake.putIfAbsent(Layout.keyOf(field.name()), file);
+                }
+                if (!namesakesIn(field.type()).isEmpty()) {
+                    withNestedNamesake.putIfAbsent(Layout.keyOf(field.name()), file);
                 }
                 if (field.unit() != null) {
                     withUnit.putIfAbsent(Layout.keyOf(field.name()), file);
@@ -69,6 +77,16 @@ final class Conflicts {
                                     + timed.file().path() + " in "
                                     + fieldOf(timed, key).unit() + ". Read such files apart, and convert them.");
                 }
+                AgreedFile nested = withNestedNamesake.get(key);
+                if (nested != null
+                        && field.votes() > 0
+                        && !namesakesIn(field.type())
+                                .equals(namesakesIn(fieldOf(nested, key).type()))) {
+                    throw new ReckonException(
+                            DATA,
+                            has + ", whose fields can be taken for others in "
+                                    + nested.file().path() + ", where two names differ only in case. Rename one.");
+                }
                 AgreedFile twins = withNamesake.get(key);
                 if (twins != null
                         && (!fieldOf(twins, key).name().equals(field.name())
@@ -86,7 +104,26 @@ final class Conflicts {
     /** Whether a name such as {@code kg_1} is not the file's own. */
     private static boolean isRenamed(AgreedFile file, Matcher name) {
         return !fieldOf(file, name.group(1)).name().equals(name.group(1))
-                || !(headerOf(file).isEmpty() || headerOf(file).contains(name.group(2)));
+                || !(headerOf(file).isEmpty() || bare(headerOf(file)).contains(bare(name.group())));
+    }
+
+    /** What is left of a name however it is normalized. */
+    private static String bare(String text) {
+        return Layout.keyOf(Normalizer.normalize(text, Normalizer.Form.NFKD)).replaceAll("[^a-z0-9]", "");
+    }
+
+    /** The fields of a nested column that were renamed, as {@code KG_1} beside {@code kg}. */
+    private static List<String> namesakesIn(Type type) {
+        List<String> names = type.kind() == Type.Kind.STRUCT ? Types.fieldNames(type) : List.of();
+        Stream<String> own = names.stream().filter(name -> {
+            Matcher renamed = RENAMED.matcher(name);
+            return renamed.matches()
+                    && names.stream()
+                            .anyMatch(other ->
+                                    other.equalsIgnoreCase(renamed.group(1)) && !other.equals(renamed.group(1)));
+        });
+        return Stream.concat(own, type.children().stream().flatMap(child -> namesakesIn(child).stream()))
+                .toList();
     }
 
     /** That of a CSV file, in any dialect. */

@@ -12,6 +12,7 @@ import java.util.function.UnaryOperator;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
 import reckon.input.csv.TextReason.Content;
+import reckon.input.text.TypeDetection;
 import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -21,6 +22,9 @@ final class CsvAdmission {
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
     private final Map<String, TextReason> reasons = new LinkedHashMap<>();
+
+    /** By name, the columns of numbers that two files spell differently, and so may hold codes. */
+    private final Map<String, String> merged = new LinkedHashMap<>();
 
     /** @param surveyed as the sites described them */
     CsvAdmission(List<AgreedFile> surveyed, List<Source.Field> fields, ReadOptions options) {
@@ -41,6 +45,21 @@ final class CsvAdmission {
                 .filter(field -> field.type().equals(Type.VARCHAR))
                 .forEach(field -> reasonOf(votes.getOrDefault(Layout.keyOf(field.name()), List.of()))
                         .ifPresent(reason -> reasons.put(field.name(), reason)));
+        for (Source.Field field : fields) {
+            List<String> spellings = TypeDetection.namesakes(
+                    votes.getOrDefault(Layout.keyOf(field.name()), List.of()).stream()
+                            .flatMap(vote -> vote.fractions().stream())
+                            .toList(),
+                    '.');
+            if (!spellings.isEmpty() && !field.type().equals(Type.VARCHAR)) {
+                merged.put(
+                        field.name(),
+                        "The column " + Sql.identifier(field.name()) + " has " + spellings.getFirst()
+                                + " in one file and " + spellings.getLast() + " in another, and was detected as "
+                                + field.type()
+                                + ". Declare its type with the option types.");
+            }
+        }
     }
 
     /** Codes in one file show what the column is. Words alone are strays if another file has only numbers. */
@@ -83,6 +102,10 @@ final class CsvAdmission {
     String columns() {
         return "The columns of " + surveyed.getFirst().file().path() + (surveyed.size() > 1 ? " and the others" : "")
                 + " are " + Sql.commas(fields, field -> Sql.identifier(field.name())) + ".";
+    }
+
+    Map<String, String> possibleCodes() {
+        return merged;
     }
 
     /** By name, for the columns that were detected as text. */

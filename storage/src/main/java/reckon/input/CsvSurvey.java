@@ -110,7 +110,7 @@ final class CsvSurvey {
         TextReason own = field.whyText();
         TextReason shared =
                 own == null ? null : reasons.computeIfAbsent(List.of(field.name(), own.content()), _ -> own);
-        return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared);
+        return new Layout.Field(field.name(), field.type(), field.votes(), 0, null, shared, field.fractions());
     }
 
     private Survey survey(List<Found> files, List<Unreadable> unreadable) {

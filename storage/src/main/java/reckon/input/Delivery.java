@@ -22,6 +22,7 @@ import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.SourceSpec;
 import reckon.plan.night.InputRecord;
+import reckon.s3.S3Address;
 
 /** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
 public final class Delivery {
@@ -30,7 +31,6 @@ public final class Delivery {
     /** A file that ends where a writer's buffer would is more likely to be unfinished. */
     private static final Duration QUIET_AFTER_A_BLOCK = Duration.ofSeconds(12);
 
-    private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
     private static final int BLOCK_BYTES = 1 << 10;
 
     private static final int MAX_NAMED = 1_000;
@@ -93,7 +93,7 @@ public final class Delivery {
      * @param onWait is told what it waits for
      */
     public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
-        Map<PinnedFile, Long> recent = mayStillGrow(sources, System.currentTimeMillis());
+        Map<PinnedFile, Long> recent = mayStillGrow(sources);
         recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
         recent.keySet().stream()
                 .findFirst()
@@ -110,21 +110,21 @@ public final class Delivery {
     }
 
     /** Before the commit. A slow writer may have gone on after its file was read. */
-    public void requireFinished(List<Source> sources, long admittedMillis) {
-        requireSizes(mayStillGrow(sources, admittedMillis).keySet());
+    public void requireFinished(List<Source> sources) {
+        requireSizes(mayStillGrow(sources).keySet());
     }
 
-    /** The plain CSV files whose size is not listed and that were written not long before, with that time. */
-    private Map<PinnedFile, Long> mayStillGrow(List<Source> sources, long millis) {
+    /** The plain CSV files of folders whose size is not listed, with when they were written. A writer can stall for any time. */
+    private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
         Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
-            if (source.spec().format() == SourceSpec.Format.CSV) {
+            if (source.spec().format() == SourceSpec.Format.CSV
+                    && !source.spec().published()
+                    && !S3Address.matches(files.root())) {
                 Map<String, Long> times = InputFiles.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
                     long written = times.getOrDefault(file.path(), 0L);
-                    if (written > millis - LONGEST_STALL.toMillis()
-                            && listedBytes(file.path()) == null
-                            && !Copies.isPacked(file.path())) {
+                    if (listedBytes(file.path()) == null && !Copies.isPacked(file.path())) {
                         recent.put(file, written);
                     }
                 }

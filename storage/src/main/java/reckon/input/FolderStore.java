@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 
@@ -26,7 +27,7 @@ final class FolderStore implements Store {
     }
 
     @Override
-    public List<Entry> list(List<Glob> globs) {
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
         SortedMap<String, Entry> found = new TreeMap<>();
         try {
             for (Glob glob : globs) {
@@ -34,7 +35,7 @@ final class FolderStore implements Store {
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
                     Listing listing = new Listing(glob, root.toRealPath().toString());
                     visit(confined(glob.prefix()), glob.prefix(), glob, listing);
-                    found.putAll(listing.checked(log -> explore(log, listing), 1));
+                    found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }
             }
         } catch (IOException e) {

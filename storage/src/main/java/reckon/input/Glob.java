@@ -19,7 +19,7 @@ final class Glob {
     private static final int MAX_LENGTH = 4096;
     private static final int MAX_STARS = 16;
 
-    /** At the start of a name. One such as {@code _day=1} is a folder key. */
+    /** At the start of a name. A folder such as {@code _day=1} is a key. */
     private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
 
     private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
@@ -57,14 +57,16 @@ final class Glob {
         anyDepth = names.contains("**") || isPlain;
         String visible = "(?!" + HIDDEN + ")";
         String anyFolders = "(?:" + visible + "[^/]*/)*";
-        String anyFile = anyFolders + visible + "[^/]+";
+        String visibleFile = "(?![._])";
+        String anyFile = anyFolders + visibleFile + "[^/]+";
         StringBuilder regex = new StringBuilder();
         for (int i = 0; i < names.size(); i++) {
             boolean last = i == names.size() - 1;
             if (names.get(i).equals("**")) {
                 regex.append(last ? anyFile : anyFolders);
             } else {
-                String name = (spellsHidden(names.get(i)) ? "" : visible) + Wildcards.regexOf(names.get(i), "[^/]");
+                String name = (spellsHidden(names.get(i)) ? "" : last ? visibleFile : visible)
+                        + Wildcards.regexOf(names.get(i), "[^/]");
                 regex.append(name).append(last ? "" : "/");
                 if ((!last || isPlain) && folders.size() == i) {
                     folders.add(compile(name));
@@ -100,10 +102,6 @@ final class Glob {
     boolean isForeign(String path) {
         Pattern data = spec.format() == SourceSpec.Format.CSV ? CSV : PARQUET;
         return isPlain && !path.equals(prefix) && !data.matcher(path).find();
-    }
-
-    boolean mayReachTables() {
-        return spec.format() == SourceSpec.Format.PARQUET;
     }
 
     SourceSpec.Format format() {

@@ -23,6 +23,7 @@ import reckon.input.text.TextType;
 import reckon.input.text.TypeDetection;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.SourceSpec;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Sql;
@@ -58,6 +59,25 @@ final class HivePartitions {
             }
         }
         return values;
+    }
+
+    /** A folder such as {@code _day=1} is a key as in Spark if all files have it. Else it may have been set aside. */
+    static void refuseHiddenKeys(List<AgreedFile> files, SourceSpec spec) {
+        Map<String, List<String>> holders = new TreeMap<>();
+        for (AgreedFile file : files) {
+            keysOf(file.file().path()).keySet().stream()
+                    .filter(key -> key.startsWith("_"))
+                    .forEach(key -> holders.computeIfAbsent(key, _ -> new ArrayList<>())
+                            .add(file.file().path()));
+        }
+        holders.forEach((key, paths) -> {
+            if (paths.size() < files.size() && spec.globs().stream().noneMatch(glob -> glob.contains(key + "="))) {
+                throw new ReckonException(
+                        DATA,
+                        paths.getFirst() + " lies in a folder that can be hidden or give the key " + key
+                                + ". Start its name with a dot to skip it, or spell it out in the path to read it.");
+            }
+        });
     }
 
     /** SQL for a key's value, which converts as a CSV field of a declared type does. */
@@ -122,7 +142,8 @@ final class HivePartitions {
                         .filter(value -> !NULLS.contains(value))
                         .toList();
                 List<String> others = values.stream().filter(NUMBER.negate()).toList();
-                if (others.size() * 2 <= values.size() && others.stream().allMatch(value -> value.matches("\\D{2,}"))) {
+                if (others.size() * 2 <= values.size()
+                        && others.stream().allMatch(value -> value.matches("|\\D{2,}"))) {
                     values.stream()
                             .filter(value -> !value.matches("-?\\d+"))
                             .findFirst()

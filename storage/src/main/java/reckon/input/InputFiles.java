@@ -12,13 +12,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.input.Inspection.Found;
 import reckon.input.Inspection.Wanted;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
@@ -139,6 +143,42 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                         .map(file -> new Wanted(file.path(), file.reads()))
                         .toList(),
                 pinned);
+    }
+
+    /** A file of which a copy has another ETag than was pinned, or another time where that counts. */
+    public Optional<String> notAsPinned(List<Source> sources) {
+        SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
+        Map<String, List<Long>> times = new HashMap<>();
+        sources.stream()
+                .filter(source -> !source.spec().published())
+                .forEach(source -> times.putAll(tellingTimes(source)));
+        SortedSet<String> others = new TreeSet<>();
+        Consumer<Found> take = found -> {
+            List<Long> known = times.getOrDefault(found.path(), List.of());
+            boolean same = found.version().isEmpty()
+                    ? known.isEmpty() || known.contains(Pins.clamped(found.modifiedMillis()))
+                    : found.version()
+                            .equals(Objects.requireNonNull(pinned.get(found.path()))
+                                    .fingerprint());
+            addIf(!same, found.path(), others);
+        };
+        ask(
+                Lists.map(List.copyOf(pinned.keySet()), path -> new Wanted(path, List.of())),
+                path -> Objects.requireNonNull(pinned.get(path)).holders(),
+                false,
+                take,
+                () -> false);
+        return others.stream().findFirst();
+    }
+
+    /** Whether all of its files have the same columns, in the same order and types. */
+    public static boolean areAlike(Source source) {
+        Pins pins = new Pins(source);
+        return IntStream.range(0, source.files().size())
+                        .mapToObj(file -> pins.get(file).layout())
+                        .distinct()
+                        .count()
+                == 1;
     }
 
     private boolean mayBeMixed(InputRecord.File file) {

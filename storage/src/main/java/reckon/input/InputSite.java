@@ -2,6 +2,7 @@ package reckon.input;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
@@ -45,6 +46,10 @@ public interface InputSite {
     record Survey(List<SurveyedFile> files, List<Layout> layouts, List<Unreadable> unreadable) {
         public Survey(List<SurveyedFile> files, List<Layout> layouts) {
             this(files, layouts, List.of());
+        }
+
+        Survey after(List<Unreadable> earlier) {
+            return new Survey(files, layouts, Lists.join(earlier, unreadable));
         }
     }
 

@@ -44,6 +44,8 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     public record Found(
             String path,
             long bytes,
+            long modifiedMillis,
+            String version,
             boolean asRead,
             List<String> digests,
             @Nullable Unreadable failure) {}
@@ -90,7 +92,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         return Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
-                failure -> failed.add(new Found(file.path(), 0, false, List.of(), failure)));
+                failure -> failed.add(new Found(file.path(), 0, 0, "", false, List.of(), failure)));
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted) {
@@ -99,7 +101,14 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                 return Unpacked.digestOf(file, bytes);
             }
         });
-        return new Found(entry.path(), entry.bytes(), isAsRead(store, entry, wanted), digests, null);
+        return new Found(
+                entry.path(),
+                entry.bytes(),
+                entry.modifiedMillis(),
+                entry.version(),
+                isAsRead(store, entry, wanted),
+                digests,
+                null);
     }
 
     private boolean isAsRead(Store store, Store.Entry entry, Wanted wanted) {

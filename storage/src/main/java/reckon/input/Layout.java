@@ -31,6 +31,7 @@ public record Layout(
      * @param bytes an estimate over all of these files
      * @param unit of a duration in Parquet
      * @param whyText for a column of CSV that was detected as text
+     * @param fractions for one that was detected as numbers, some of those that are not whole, as they are spelt
      */
     public record Field(
             String name,
@@ -38,13 +39,19 @@ public record Layout(
             int votes,
             long bytes,
             @Nullable String unit,
-            @Nullable TextReason whyText) {
+            @Nullable TextReason whyText,
+            List<String> fractions) {
+        public Field(
+                String name, Type type, int votes, long bytes, @Nullable String unit, @Nullable TextReason whyText) {
+            this(name, type, votes, bytes, unit, whyText, List.of());
+        }
+
         public Field(String name, Type type) {
             this(name, type, 0, 0, null, null);
         }
 
         Field withCounts(int otherVotes, long otherBytes) {
-            return new Field(name, type, otherVotes, otherBytes, unit, whyText);
+            return new Field(name, type, otherVotes, otherBytes, unit, whyText, fractions);
         }
     }
 

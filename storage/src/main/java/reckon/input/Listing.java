@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 
 /** The files that one glob finds in a store, unless reading just those would give a wrong table. */
 final class Listing {
@@ -24,13 +25,17 @@ final class Listing {
     /** Only its log says which files of such a table are current, and which of their rows are deleted. */
     private record TableFormat(String name, String log, Pattern entry) {}
 
+    /** The one that writes CSV too. */
+    private static final TableFormat SPARK_STREAM =
+            new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile(""));
+
     private static final List<TableFormat> TABLE_FORMATS = List.of(
             new TableFormat("a Delta table", "_delta_log/", Pattern.compile("")),
             new TableFormat(
                     "an Iceberg table", "metadata/", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
             new TableFormat("a Hudi table", ".hoodie/", Pattern.compile("")),
             new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
-            new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile("")));
+            SPARK_STREAM);
 
     /** What such tables call the folders between their own and their files. */
     private static final Pattern INSIDE_A_TABLE = Pattern.compile("[^=]+=.*|data|bucket-\\d+");
@@ -73,20 +78,20 @@ final class Listing {
      * @param explore sees to it that what a folder holds, if there is one, has been {@link #notice noticed}
      * @param threads how many may call it at once
      */
-    SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads) {
+    SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
         // A file that is named in full is the user's own choice.
-        if (glob.mayReachTables() && !found.containsKey(glob.prefix())) {
+        if (!found.containsKey(glob.prefix())) {
             refuseTables(explore, threads);
         }
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
             String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
                     + (others.size() > MAX_NAMED ? " and " + (others.size() - MAX_NAMED) + " more" : "");
-            throw new ReckonException(
-                    DATA,
-                    "The folder '" + glob + "' also holds " + named + ", which by name is no " + glob.format()
-                            + " file. Move it away, start its name with _, or choose files with a glob such as '"
-                            + glob.explicit() + "'.");
+            String refusal = "The folder '" + glob + "' also holds " + named + ", which by name is no " + glob.format()
+                    + " file. Move it away, start its name with _, or choose files with a glob such as '"
+                    + glob.explicit() + "'.";
+            onForeign.accept(new Unreadable(others.getFirst(), DATA, refusal, false));
+            found.keySet().removeIf(glob::isForeign);
         }
         return found;
     }
@@ -107,7 +112,8 @@ final class Listing {
                 folders.add(path.substring(0, slash + 1));
             }
         }
-        Parallel.map(TABLE_FORMATS, threads, format -> refusalOf(format, folders, explore)).stream()
+        List<TableFormat> formats = glob.format() == SourceSpec.Format.CSV ? List.of(SPARK_STREAM) : TABLE_FORMATS;
+        Parallel.map(formats, threads, format -> refusalOf(format, folders, explore)).stream()
                 .flatMap(Optional::stream)
                 .findFirst()
                 .ifPresent(refusal -> {

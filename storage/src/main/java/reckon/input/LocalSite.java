@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import reckon.plan.ReckonException;
 
 /** Answers for the folders and buckets that this process can reach. Keep one for the process; it is thread-safe. */
@@ -59,33 +60,37 @@ public final class LocalSite implements InputSite, AutoCloseable {
         check(request.root(), request.spec().published(), List.of());
         Store store = stores.apply(request.root(), request.spec().published());
         List<ListedObject> listed = request.listed();
+        List<Unreadable> foreign = new ArrayList<>();
         List<Store.Entry> entries = listed == null
-                ? entriesOf(request, store)
+                ? entriesOf(request, store, foreign::add)
                 : listed.stream()
                         .map(object -> new Store.Entry(object.path(), object.bytes(), 0, object.version()))
                         .toList();
         check(request.root(), request.spec().published(), entries);
         ReadOptions options = new ReadOptions(request.spec(), database);
-        return switch (request.spec().format()) {
+        Survey survey = switch (request.spec().format()) {
             case PARQUET -> new ParquetSurvey(store, options, database).of(entries);
             case CSV -> new CsvSurvey(store, options).of(entries);
         };
+        return survey.after(foreign);
     }
 
     /** The objects that a survey of input in a bucket would describe. */
-    List<ListedObject> list(SurveyRequest request) {
+    List<ListedObject> list(SurveyRequest request, Consumer<Unreadable> onForeign) {
         check(request.root(), false, List.of());
-        List<Store.Entry> entries = entriesOf(request, stores.apply(request.root(), false));
+        List<Store.Entry> entries = entriesOf(request, stores.apply(request.root(), false), onForeign);
         check(request.root(), false, entries);
         return entries.stream()
                 .map(entry -> new ListedObject(entry.path(), entry.bytes(), entry.version()))
                 .toList();
     }
 
-    private List<Store.Entry> entriesOf(SurveyRequest request, Store store) {
+    private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
         List<Glob> globs = Glob.allOf(request.spec());
         try {
-            return request.spec().published() ? checks.entries(store, request.published()) : store.list(globs);
+            return request.spec().published()
+                    ? checks.entries(store, request.published())
+                    : store.list(globs, onForeign);
         } catch (UncheckedIOException e) {
             throw Failures.of(globs + " under " + request.root(), ReckonException.Kind.DATA, e);
         }

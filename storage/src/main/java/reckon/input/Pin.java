@@ -62,11 +62,8 @@ public record Pin(
      */
     @Nullable
     String constantOf(String name, Type type) {
-        if (layout.positionOf(name) >= 0) {
-            return null;
-        }
         String constant = constants.get(Layout.keyOf(name));
-        if (constant != null) {
+        if (constant != null || layout.positionOf(name) >= 0) {
             return constant;
         }
         String spelled = folderKeys.get(Layout.keyOf(name));

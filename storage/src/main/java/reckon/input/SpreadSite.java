@@ -37,7 +37,11 @@ public final class SpreadSite implements InputSite {
         if (!S3Address.matches(request.root()) || request.spec().published()) {
             return local.survey(request);
         }
-        List<ListedObject> objects = local.list(request);
+        List<Unreadable> foreign = new ArrayList<>();
+        return survey(request, local.list(request, foreign::add)).after(foreign);
+    }
+
+    private Survey survey(SurveyRequest request, List<ListedObject> objects) {
         List<String> helpers =
                 workers.keySet().stream().limit(objects.size() / LEAST_SHARE).toList();
         if (helpers.size() < 2) {
@@ -86,7 +90,8 @@ public final class SpreadSite implements InputSite {
 
     /** The order of the answers must not show. */
     private static Survey joined(List<Survey> surveys) {
-        surveys.sort(Comparator.comparing(survey -> survey.files().getFirst().path()));
+        surveys.sort(Comparator.comparing(survey ->
+                survey.files().isEmpty() ? "" : survey.files().getFirst().path()));
         List<SurveyedFile> files = new ArrayList<>();
         List<Layout> layouts = new ArrayList<>();
         for (Survey survey : surveys) {
@@ -106,7 +111,10 @@ public final class SpreadSite implements InputSite {
         return new Survey(
                 files,
                 layouts,
-                surveys.stream().flatMap(survey -> survey.unreadable().stream()).toList());
+                surveys.stream()
+                        .flatMap(survey -> survey.unreadable().stream())
+                        .sorted(Comparator.comparing(Unreadable::path))
+                        .toList());
     }
 
     @Override

@@ -3,6 +3,7 @@ package reckon.input;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import reckon.input.fetch.Window;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -25,8 +26,12 @@ interface Store {
                 : new FolderStore(Path.of(root));
     }
 
-    /** The files that match any of the globs, each once, sorted by path. */
-    List<Entry> list(List<Glob> globs);
+    /**
+     * The files that match any of the globs, each once, sorted by path.
+     *
+     * @param onForeign is told if a folder also holds files of another format
+     */
+    List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign);
 
     /** The file of exactly this path. */
     Optional<Entry> find(String path);

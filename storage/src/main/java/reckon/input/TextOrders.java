@@ -24,17 +24,28 @@ import reckon.plan.WindowCall;
 /**
  * Refuses a pipeline that orders numbers or dates which were detected as text, where 9 is more than 10, or looks for
  * 2027-01-04 among texts such as 04.01.27. Whatever else takes them for values fails to bind, and a pipeline that casts
- * them itself is right.
+ * them itself is right. Likewise refuses one that groups or matches by codes which were detected as numbers.
  */
 final class TextOrders {
     private static final Set<String> BY_FIRST_ARGUMENT = Set.of("min", "max", "median", "quantile", "quantile_disc");
     private static final Pattern PASSING_ON = Pattern.compile(
-            "coalesce|nullif|[lr]?trim|replace|row|struct_pack|list_value"
+            "coalesce|nullif|[lr]?trim|(regexp_)?replace|translate|lower|upper|[lu]case|strip_accents|(list|array|struct)_extract(_at)?"
+                    + "|row|struct_pack|list_value|unpivot_list"
                     + "|list|array_agg|any_value|first|last|(first|last|nth)_value|lag|lead|mode|arg_?m(in|ax).*|m(in|ax)_by");
+    private static final Pattern ORDERING = Pattern.compile(
+            "(?i)\\b((arg_?)?m(in|ax)(_by)?|median|quantile\\w*|least|greatest|between|order\\s+by)\\b|<(?!>)|(?<![-<])>");
     private static final Pattern SORTING = Pattern.compile("least|greatest|(list|array)_(reverse_)?sort");
 
-    /** @param otherSpelling whether the texts are not written as SQL writes their values */
-    record Reason(String sentence, boolean otherSpelling) {}
+    enum Doubt {
+        /** It is text, and holds numbers or dates. */
+        NUMBERS,
+        /** The same, and they are not written as SQL writes their values. */
+        OTHER_SPELLING,
+        /** It is a number, and may hold codes such as 1.1 and 1.10. */
+        CODES
+    }
+
+    record Reason(String sentence, Doubt doubt) {}
 
     private final Map<String, Map<Column, Reason>> byStep = new HashMap<>();
     private final BiFunction<Integer, String, Optional<Reason>> reasons;
@@ -53,7 +64,7 @@ final class TextOrders {
             for (Rel rel : step.body().operators().toList().reversed()) {
                 follow(rel);
                 refuse(
-                        ordered(rel).flatMap(this::reasonsOf),
+                        ordered(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt != Doubt.CODES),
                         step,
                         "order numbers or dates as text, where 9 is more than 10");
                 refuse(
@@ -61,9 +72,13 @@ final class TextOrders {
                                 .filter(TextOrders::looksForAValue)
                                 .flatMap(test -> test.operands().stream())
                                 .flatMap(this::reasonsOf)
-                                .filter(Reason::otherSpelling),
+                                .filter(reason -> reason.doubt == Doubt.OTHER_SPELLING),
                         step,
                         "compare a value with texts that spell it in another way");
+                refuse(
+                        matched(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt == Doubt.CODES),
+                        step,
+                        "take two codes for one number");
             }
         }
     }
@@ -92,6 +107,15 @@ final class TextOrders {
             }
         } else if (rel instanceof Rel.Union union) {
             union.branches().forEach(branch -> follow(Assignment.pairs(union.columns(), branch.columns())));
+        } else if (rel instanceof Rel.Unnest unnest) {
+            follow(unnest.lists());
+        } else if (rel instanceof Rel.Opaque opaque) {
+            heldBy(opaque)
+                    .toList()
+                    .forEach(input -> opaque.columns().stream()
+                            .filter(column -> column.name().equals(input.name())
+                                    && column.type().equals(input.type()))
+                            .forEach(column -> held.put(column, held.get(input))));
         } else if (rel instanceof Rel.Project project) {
             follow(project.assignments());
         }
@@ -118,10 +142,64 @@ final class TextOrders {
                         && !PASSING_ON.matcher(call.function()).matches()
                 ? List.of()
                 : value.operands();
-        return value.type().sql().contains("VARCHAR") ? passed.stream().flatMap(this::reasonsOf) : Stream.empty();
+        boolean text = value.type().sql().contains("VARCHAR");
+        // A cast to text cannot bring a code back. One to another number says that it is none.
+        boolean keepsCode = text || !(value instanceof Expr.Cast);
+        return passed.stream()
+                .flatMap(this::reasonsOf)
+                .filter(reason ->
+                        reason.doubt == Doubt.CODES ? keepsCode && !value.type().equals(Type.BOOLEAN) : text);
     }
 
-    private static Stream<Expr> ordered(Rel rel) {
+    /** The values that are told from others only as equal or not. */
+    private static Stream<Expr> matched(Rel rel) {
+        List<Column> keys = switch (rel) {
+            case Rel.Aggregate aggregate -> aggregate.keys();
+            case Rel.Dedup dedup -> dedup.keys();
+            case Rel.Window window -> window.keys();
+            case Rel.Join join ->
+                join.keys().stream()
+                        .flatMap(key -> Stream.of(key.left(), key.right()))
+                        .toList();
+            default -> List.of();
+        };
+        return Stream.<Stream<? extends Expr>>of(
+                        keys.stream().map(Column::ref),
+                        calls(rel).filter(AggregateCall::distinct).flatMap(call -> call.arguments().stream()),
+                        formulas(rel).filter(TextOrders::testsEquality).flatMap(test -> test.operands().stream()))
+                .flatMap(values -> values);
+    }
+
+    /** A whole number, as in {@code amount <> 0}, is no code of that kind. */
+    private static boolean testsEquality(Expr expr) {
+        return (expr instanceof Expr.In || (expr instanceof Expr.Compare && !orders(expr)))
+                && parts(expr)
+                        .noneMatch(part -> part instanceof Expr.Literal(Type _, String text)
+                                && text != null
+                                && text.matches("-?\\d+(\\.0*)?"));
+    }
+
+    private Stream<Column> heldBy(Rel.Opaque opaque) {
+        return opaque.tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .filter(held::containsKey);
+    }
+
+    /** A statement that runs whole has no plan to follow. One that orders anything may order what it names uncast. */
+    private Stream<Expr> mayBeOrdered(Rel.Opaque opaque) {
+        return heldBy(opaque)
+                .filter(column -> ORDERING.matcher(opaque.sql()).find()
+                        && Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(column.name())
+                                        + "\"?+(?!\\w|\\s*(::|AS\\b|=|<>|!=))")
+                                .matcher(opaque.sql())
+                                .find())
+                .map(Column::ref);
+    }
+
+    private Stream<Expr> ordered(Rel rel) {
+        if (rel instanceof Rel.Opaque opaque) {
+            return mayBeOrdered(opaque);
+        }
         List<SortKey> order = switch (rel) {
             case Rel.Limit limit -> limit.orderBy();
             case Rel.Dedup dedup -> dedup.orderBy();
@@ -130,7 +208,7 @@ final class TextOrders {
         };
         return Stream.of(
                         keys(order),
-                        calls(rel).flatMap(TextOrders::ordered),
+                        calls(rel).flatMap(TextOrders::orderedBy),
                         formulas(rel).filter(TextOrders::orders).flatMap(formula -> formula.operands().stream()))
                 .flatMap(values -> values);
     }
@@ -157,7 +235,7 @@ final class TextOrders {
         return Stream.concat(Stream.of(expr), expr.operands().stream().flatMap(TextOrders::parts));
     }
 
-    private static Stream<Expr> ordered(AggregateCall call) {
+    private static Stream<Expr> orderedBy(AggregateCall call) {
         Stream<Expr> arguments = call.function().matches("arg_?m(in|ax).*|m(in|ax)_by")
                 ? call.arguments().stream().skip(1)
                 : call.arguments().stream().limit(BY_FIRST_ARGUMENT.contains(call.function()) ? 1 : 0);

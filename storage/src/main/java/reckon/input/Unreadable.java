@@ -11,20 +11,22 @@ import java.util.function.Supplier;
 import reckon.plan.ReckonException;
 
 /**
- * A copy that its disk or its permissions keep from being read. Another machine's may serve.
+ * A file that a site cannot describe. It matters only if the run wants it, which one that came after its admission it does not.
  *
  * @param path empty if it is not even known which files are there
+ * @param ofThisCopy whether the cause is its disk or its permissions, so that another machine's copy may serve
  */
-public record Unreadable(String path, ReckonException.Kind kind, String message) {
-    /** Any failure but that of the copy is thrown. */
+public record Unreadable(String path, ReckonException.Kind kind, String message, boolean ofThisCopy) {
+    /** A failure that may pass, and is not that of a disk, is thrown. */
     static <T> Optional<T> unless(String path, Supplier<T> reading, Consumer<Unreadable> onFailure) {
         try {
             return Optional.of(reading.get());
         } catch (ReckonException e) {
-            if (!(e.getCause() instanceof UncheckedIOException)) {
+            boolean ofThisCopy = e.getCause() instanceof UncheckedIOException;
+            if (!ofThisCopy && (path.isEmpty() || e.kind() != ReckonException.Kind.DATA)) {
                 throw e;
             }
-            onFailure.accept(new Unreadable(path, e.kind(), e.getMessage()));
+            onFailure.accept(new Unreadable(path, e.kind(), e.getMessage(), ofThisCopy));
             return Optional.empty();
         }
     }

@@ -5,6 +5,7 @@ import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
 
 /** Parquet's compression codecs, by their numbers in the format. */
@@ -13,6 +14,7 @@ final class Codecs {
 
     private static final int SNAPPY = 1;
     private static final int GZIP = 2;
+    private static final int LZ4_HADOOP = 5;
     private static final int ZSTD = 6;
     private static final int LZ4_RAW = 7;
 
@@ -20,7 +22,7 @@ final class Codecs {
 
     static boolean supports(int codec) {
         return switch (codec) {
-            case UNCOMPRESSED, SNAPPY, GZIP, ZSTD, LZ4_RAW -> true;
+            case UNCOMPRESSED, SNAPPY, GZIP, LZ4_HADOOP, ZSTD, LZ4_RAW -> true;
             default -> false;
         };
     }
@@ -41,6 +43,7 @@ final class Codecs {
                     Snappy.decompress(stored, target, offset, length, numbers, SnappyTrial.favoursVectors(available));
                 case ZSTD -> ZstdDecompressor.create().decompress(input, start, available, target, offset, length);
                 case LZ4_RAW -> Lz4Decompressor.create().decompress(input, start, available, target, offset, length);
+                case LZ4_HADOOP -> hadoopLz4(ByteBuffer.wrap(input, start, available), target, offset, length);
                 case GZIP -> gunzip(new ByteArrayInputStream(input, start, available), target, offset, length);
                 default -> {
                     System.arraycopy(input, start, target, offset, Math.min(available, length));
@@ -53,6 +56,21 @@ final class Codecs {
         if (produced != length) {
             throw new MalformedParquetException("a page does not have the size that its header gives");
         }
+    }
+
+    /** Each run of blocks follows its plain size, and each block its stored size. */
+    private static int hadoopLz4(ByteBuffer stored, byte[] target, int offset, int length) {
+        int produced = 0;
+        while (stored.hasRemaining()) {
+            for (int end = produced + stored.getInt(); produced < end; ) {
+                int bytes = stored.getInt();
+                int start = stored.arrayOffset() + stored.position();
+                stored.position(stored.position() + bytes);
+                produced += Lz4Decompressor.create()
+                        .decompress(stored.array(), start, bytes, target, offset + produced, length - produced);
+            }
+        }
+        return produced;
     }
 
     private static int gunzip(InputStream stored, byte[] target, int offset, int length) throws IOException {

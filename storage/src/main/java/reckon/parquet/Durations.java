@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,6 +80,10 @@ public final class Durations {
                 ? Stream.of(UNITS.get(((Duration) field.type(new Duration())).unit()))
                 : IntStream.range(0, field.childrenLength())
                         .boxed()
-                        .flatMap(i -> unitsIn(field.children(i), depth + 1));
+                        .flatMap(i -> unitsIn(field.children(i), depth + 1)
+                                .map(unit -> field.typeType() == Type.Struct_
+                                        ? unit + " for "
+                                                + field.children(i).name().toLowerCase(Locale.ROOT)
+                                        : unit));
     }
 }

@@ -9,6 +9,8 @@ public enum Leaf {
     DATE,
     /** In milliseconds or microseconds, and likewise. */
     INSTANT,
+    /** The same, as older writers mark it: by a converted type alone. DuckDB takes it for a local time. */
+    OLD_INSTANT,
     /** An instant in UTC, as Spark and Hive write it, and likewise. DuckDB takes it for a local time. */
     INT96,
     /** Plans hold instants in microseconds. pandas writes these. */

@@ -62,7 +62,7 @@ public record LegacyCalendar(
     public OptionalLong agreesFrom(Leaf leaf) {
         return switch (leaf) {
             case DATE -> dates ? OptionalLong.of(DAY_OF_1582_10_15) : OptionalLong.empty();
-            case INSTANT -> dates ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
+            case INSTANT, OLD_INSTANT -> dates ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
             case INT96 -> int96 ? OptionalLong.of(MICROSECONDS_OF_1900) : OptionalLong.empty();
             case ORDINARY, NOTHING, NANOSECOND_INSTANT, NANOSECOND_TIME, WIDE_DECIMAL, IN_LEGACY_LIST ->
                 OptionalLong.empty();

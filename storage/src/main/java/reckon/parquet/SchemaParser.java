@@ -142,7 +142,7 @@ final class SchemaParser {
         }
         return switch (converted) {
             case DATE -> Leaf.DATE;
-            case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> Leaf.INSTANT;
+            case TIMESTAMP_MILLIS, TIMESTAMP_MICROS -> Leaf.OLD_INSTANT;
             case DECIMAL -> precision > MAX_DIGITS ? Leaf.WIDE_DECIMAL : Leaf.ORDINARY;
             default -> Leaf.ORDINARY;
         };
@@ -248,8 +248,8 @@ final class SchemaParser {
                 switch (converted) {
                     case INT_64 -> as(Kind.BIGINT, Stored.INT64);
                     case UINT_64 -> as(Kind.UBIGINT, Stored.INT64);
-                    case TIMESTAMP_MILLIS -> as(Kind.TIMESTAMP, Stored.MILLISECONDS);
-                    case TIMESTAMP_MICROS -> as(Kind.TIMESTAMP, Stored.INT64);
+                    case TIMESTAMP_MILLIS -> as(Kind.TIMESTAMPTZ, Stored.MILLISECONDS);
+                    case TIMESTAMP_MICROS -> as(Kind.TIMESTAMPTZ, Stored.INT64);
                     default -> null;
                 };
             case BYTE_ARRAY -> converted == UTF8 ? as(Kind.VARCHAR, Stored.BYTES) : null;

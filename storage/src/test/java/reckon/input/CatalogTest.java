@@ -163,7 +163,7 @@ class CatalogTest extends InputFixture {
         assertThat(input.scan(input.pin(spec))).isEmpty();
         Path file = input.copy("SELECT 5 AS id", "monday/lines/0.parquet");
         assertThat(input.scan(input.pin(spec))).isEmpty();
-        assertThat(input.scan(pinPublished(spec, file, 1))).containsExactly("5", "5");
+        assertThat(input.scan(pinPublished(spec, file, 1))).containsExactly("5");
         assertFails(DATA, () -> pinPublished(spec, file, 2), file.toString(), "'monday'", "published with 2");
     }
 

@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -268,6 +269,16 @@ class CsvChecksTest extends InputFixture {
             case 7 -> fields.set(3, "04-01-27");
             default -> fields.set(3, "1970-01-02 03:00");
         }
+    }
+
+    @Test
+    void skippableFramesOfZstdAreSkippedAndALargeWindowIsNamed() throws Exception {
+        byte[] skippable = HexFormat.of().parseHex("5e2a4d1802000000ffff");
+        byte[] rows = compress("id\n" + "1\n".repeat(200_000), "zst");
+        input.write("a.csv.zst", join(join(skippable, rows), join(skippable, join(compress("2\n", "zst"), skippable))));
+        assertThat(input.scan(input.pin("a.csv.zst"))).hasSize(200_001);
+        input.write("a.csv.zst", HexFormat.of().parseHex("28b52ffd0088" + "290000" + "69640a310a"));
+        assertFails(DATA, () -> input.pin("a.csv.zst"), "a.csv.zst", "window");
     }
 
     private static byte[] compress(String text, String format) throws IOException {

@@ -25,7 +25,8 @@ class CsvEndLinesTest extends InputFixture {
                 "id,who,kg/S1,a,10/S2,b,20/Total depot 7,,30~4~total",
                 "id,who,kg/S1,a,10/S2,b,20/S3,c,5/Yhteensä,,35~5~total",
                 "id,rate,kg/S1,2,10/S2,4,20/S3,6,5/Total,4,35~5~total",
-                "id,who,kg/S1,a,1/S2,a,2/Subtotal,,3/S3,b,4/S4,b,5/S5,b,1/Subtotal,,10~8~total",
+                "id,who,kg/S1,a,1/S2,a,2/Subtotal,,3/S3,b,4/S4,b,5/S5,b,1/Subtotal,,10~4~total",
+                "id,who,kg/S1,a,10/S2,b,20/END,,~4~a note",
                 "id,who,kg/S1,a,10/S2,b,20/Total,,99~4~total",
                 "id,who,kg/S1,a,10/S2,b,20/TRAILER,2,30~4~total",
                 "who;kg/a;10,5/b;1.020,25/Summe;1.030,75~4~total",
@@ -79,5 +80,29 @@ class CsvEndLinesTest extends InputFixture {
     void aTotalIsFoundAboveManyRecords(String totals) throws Exception {
         input.write("a.csv", "id,note,kg\n" + totals + "\n" + "S1,x,5\n".repeat(90_000));
         assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "a.csv: line 2", "is the total");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Subtotal,,7",
+                "Total,,450000",
+                "Kiel Total,,450000",
+                ",Summe,450000",
+                ",,450000",
+                "Итого,,450000"
+            })
+    void aTotalIsFoundBetweenManyRecords(String totals) throws Exception {
+        input.write("a.csv", "id,note,kg\n" + "S1,x,5\n".repeat(90_000) + totals + "\n" + "S2,y,6\n".repeat(90_000));
+        assertFails(DATA, () -> input.scan(input.pin("a.csv"), "kg"), "a.csv: line 90002", "is the total");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Total,,5", "S3,Total,5", ",,5", "Subtotal Ltd,x,5"})
+    void aRecordThatResemblesOneThereIsARow(String record) throws Exception {
+        input.write(
+                "a.csv",
+                "id,note,kg\n" + ("S1,x,5\nS2,y,6\nS4,z,7\n" + record + "\n").repeat(50) + "S2,y,6\n".repeat(9));
+        assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(209);
     }
 }

@@ -35,7 +35,11 @@ class FoldersTest extends InputFixture {
     }
 
     private static List<String> list(Store store, Format format, String glob) {
-        return store.list(Glob.allOf(new SourceSpec(format, List.of(glob), new TreeMap<>(), false))).stream()
+        return store
+                .list(Glob.allOf(new SourceSpec(format, List.of(glob), new TreeMap<>(), false)), foreign -> {
+                    throw foreign.on("");
+                })
+                .stream()
                 .map(Store.Entry::path)
                 .toList();
     }
@@ -86,6 +90,26 @@ class FoldersTest extends InputFixture {
         assertThat(list(store, Format.PARQUET, "lake/t/data/d=1/a.parquet")).hasSize(1);
         for (String inside : List.of("lake/t/data", "lake/t/data/d=1")) {
             assertFails(DATA, () -> list(storeAt(inside), Format.PARQUET, "**/*.parquet"), name, "../");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSparkStreamOfCsvIsRefusedToo(boolean bucket) throws Exception {
+        Store store = store(bucket, "ev/_spark_metadata/0", "ev/a.csv", "_delta_log/0.json", "rates.csv");
+        assertFails(DATA, () -> list(store, Format.CSV, "ev/*.csv"), "Spark stream");
+        assertThat(list(store, Format.CSV, "*.csv")).containsExactly("rates.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"south.csv", "south.csv.part"})
+    void anUnfinishedFileThatCameLateIsLeftOutOfASecondPlan(String late) throws Exception {
+        input.write("a.csv/north.csv", "id\n1\n");
+        input.write("a.csv/" + late, "");
+        assertFails(DATA, () -> input.pin("a.csv"), late);
+        try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
+            catalog.keepTo("a.csv/north.csv"::equals);
+            assertThat(input.scan(catalog.pin(Input.spec("a.csv")))).containsExactly("1");
         }
     }
 }

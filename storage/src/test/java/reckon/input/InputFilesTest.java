@@ -86,12 +86,12 @@ class InputFilesTest {
 
     @Test
     void aCsvFileThatHasGrownSinceItWasReadHoldsTheCommitBack() throws IOException {
-        Path file = input.write("a.csv", "id\n1\n");
+        Path file = Files.setLastModifiedTime(input.write("a.csv", "id\n1\n"), FileTime.fromMillis(1_000));
         List<Source> sources = List.of(input.pin("a.csv"));
         Delivery delivery = new Delivery(new InputFiles(input.root.toString(), input.site, new TreeMap<>()), List.of());
-        delivery.requireFinished(sources, System.currentTimeMillis());
+        delivery.requireFinished(sources);
         Files.writeString(file, "2\n", StandardOpenOption.APPEND);
-        assertThatThrownBy(() -> delivery.requireFinished(sources, System.currentTimeMillis()))
+        assertThatThrownBy(() -> delivery.requireFinished(sources))
                 .hasMessageContaining("a.csv is still being written: it went from 5 to 7 bytes");
     }
 

@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,13 @@ class LostStagingTest {
             holdAfterCommit(cluster);
             cluster.coordinator.kill();
             loseStaging();
+            // As after a restore from a backup that is older than the commit.
+            try (Stream<Path> records = Files.list(warehouse().resolve(".reckon"))) {
+                Files.delete(
+                        records.filter(file -> file.getFileName().toString().startsWith("input-"))
+                                .findFirst()
+                                .orElseThrow());
+            }
             cluster.coordinator.start();
 
             assertThat(Outpost.firstOf(cluster.awaitEnd("monday"), "INV")).isEqualTo(1);

@@ -21,12 +21,18 @@ public final class ColumnTypes {
     /** Such as Total, or Sum of depot 7. */
     private static final Pattern LABEL = Pattern.compile("\\s*\\p{L}{3,}+([ :.].*)?");
 
-    /** A single letter is a code. */
-    private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*");
+    /** A single letter is a code. A date of zeros stands for none, as a word does. */
+    private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*|0+[-./]0+[-./]0+( [0:]+)?");
+
+    /** Such as the postcode SW1A 1AA among those of digits. It is no bad value, but shows a column of text. */
+    private static final Pattern CODE = Pattern.compile("(?s)(?=.*\\p{L}).*\\d.*");
 
     /** A number that needs an option, or has more than digits: 12,50, (45.10), $5 or 5 kg. */
     private static final Pattern AMOUNT = Pattern.compile(
             "(?!\\d+$)[-( ]*\\p{Sc}? ?-?(0|[1-9]\\d{0,2}([.,'\\h]\\d{3}){1,9}|[1-9]\\d*)([.,]\\d+)?(\\h?[-)%\\p{Sc}]|\\h\\p{L}{1,4})?");
+
+    /** As spreadsheets, R and Python write a large number. Its last digits may be lost, but it is no code as 1E2 is. */
+    private static final Pattern EXPONENT = Pattern.compile("-?\\d(\\.\\d+[eE]\\+?|[eE]\\+)\\d+");
 
     /** A day, month or time that needs a format: 04.01.27, Jan 4, 2027, Jan-27, 12/2026, 25:10, or one with a zone. */
     private static final Pattern DATE = Pattern.compile(
@@ -40,6 +46,9 @@ public final class ColumnTypes {
 
     /** These show the type of most columns, and the others need only be compared with it. */
     private static final int FIRST_VALUES = 32;
+
+    /** The first in their order, so that those of two files have some in common. */
+    private static final int KEPT_FRACTIONS = 64;
 
     private final String path;
     private final CsvOptions options;
@@ -95,7 +104,9 @@ public final class ColumnTypes {
         Type type = detection.typeOf(all);
         if (type.equals(Type.VARCHAR) && mayHaveBadRows) {
             Predicate<String> isBad =
-                    text -> (options.storesRejects() || LABEL.matcher(text).matches()) && !detection.isValue(text);
+                    text -> ((options.storesRejects() && !CODE.matcher(text).matches())
+                                    || LABEL.matcher(text).matches())
+                            && !detection.isValue(text);
             List<String> good = all.stream().filter(isBad.negate()).toList();
             // A few bad rows, or a line of totals, must be found by the scan instead of turning the column into text.
             type = good.size() * 2 >= all.size() ? detection.typeOf(good) : type;
@@ -103,7 +114,25 @@ public final class ColumnTypes {
         TextReason reason = type.equals(Type.VARCHAR)
                 ? new TextReason(contentOf(all, detection), place(detection.firstMisfit(all), position))
                 : null;
-        return new Layout.Field(column.name(), type, 1, 0, null, reason);
+        List<String> fractions = type.isFloatingPoint() || type.scale() > 0
+                ? all.stream()
+                        .map(String::strip)
+                        .filter(detection::hasFraction)
+                        .distinct()
+                        .sorted()
+                        .limit(KEPT_FRACTIONS)
+                        .toList()
+                : List.of();
+        return new Layout.Field(
+                column.name(),
+                type,
+                1,
+                0,
+                null,
+                reason,
+                fractions.stream()
+                        .map(text -> text.replace(column.spelling().point(), '.'))
+                        .toList());
     }
 
     private static Content contentOf(List<String> texts, TypeDetection detection) {
@@ -112,12 +141,16 @@ public final class ColumnTypes {
         int values = 0;
         int respelt = 0;
         int odd = 0;
+        int exponents = 0;
         for (String text : new HashSet<>(texts)) {
             if (WORD.matcher(text).matches() && !text.matches("(?i)true|false")) {
                 words++;
             } else if (!detection.typeOf(List.of(text)).equals(Type.VARCHAR)) {
                 values++;
                 respelt += TextReason.AS_IN_SQL.test(text) ? 0 : 1;
+            } else if (EXPONENT.matcher(text).matches()) {
+                values++;
+                exponents++;
             } else if (AMOUNT.matcher(text).matches() || DATE.matcher(text).matches()) {
                 amounts++;
             } else if (detection.isValue(text)) {
@@ -126,7 +159,7 @@ public final class ColumnTypes {
                 odd++;
             }
         }
-        if (words + amounts + odd == 0 || odd * VALUES_FOR_AN_ODD_ONE > values + amounts) {
+        if (words + amounts + exponents + odd == 0 || odd * VALUES_FOR_AN_ODD_ONE > values + amounts) {
             return Content.CODES;
         }
         return words > values + amounts

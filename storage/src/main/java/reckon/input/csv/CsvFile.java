@@ -11,11 +11,9 @@ import static reckon.plan.ReckonException.Kind.USAGE;
 import io.airlift.compress.v3.MalformedInputException;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.SequenceInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
@@ -65,7 +63,7 @@ final class CsvFile {
         this.file = file;
         this.fromSpark = fromSpark;
         String start = HexFormat.of().formatHex(file.read(0, (int) Math.min(4, file.size())));
-        compression = start.startsWith("1f8b") ? "gzip" : start.equals("28b52ffd") ? "zstd" : "";
+        compression = start.startsWith("1f8b") ? "gzip" : start.matches("28b52ffd|5.2a4d18") ? "zstd" : "";
         if (!compression.isEmpty()) {
             try (Text text = new Text(storedFrom(0), UTF_8, false)) {
                 byte[] bytes = new byte[MARK_BYTES];
@@ -115,6 +113,11 @@ final class CsvFile {
         return new Text(new StoredBytes(file, range, true), charset, fromSpark);
     }
 
+    /** From the start, without disturbing what a scan has asked the store for. */
+    Text again() {
+        return new Text(storedFrom(0), charset, false);
+    }
+
     /** In its own encoding. */
     Text unpacked(boolean readAhead) {
         return new Text(new StoredBytes(file, new ByteRange(0, file.size()), readAhead), UTF_8, false);
@@ -146,7 +149,7 @@ final class CsvFile {
         /** The line, from 1, in which a byte of the text lies. Offsets must ascend. */
         long at(long offset) {
             if (text == null) {
-                text = new Text(storedFrom(0), charset, false);
+                text = again();
             }
             byte[] buffer = new byte[(int) Math.min(1 << 20, offset - position)];
             while (position < offset) {
@@ -178,10 +181,7 @@ final class CsvFile {
                                 .setInputStream(new BufferedInputStream(stored, BUFFER_BYTES))
                                 .setDecompressConcatenated(true)
                                 .get();
-                    // This one overlooks up to three bytes after a frame, so they are made four. No frame ends in zeros
-                    // that pass for text.
-                    case "zstd" ->
-                        new ZstdInputStream(new SequenceInputStream(stored, new ByteArrayInputStream(new byte[3])));
+                    case "zstd" -> new ZstdInputStream(new ZstdFrames(new BufferedInputStream(stored, BUFFER_BYTES)));
                     default -> stored;
                 };
                 InputStream text = encoding.equals(UTF_8) ? bytes : transcoded(bytes, encoding);

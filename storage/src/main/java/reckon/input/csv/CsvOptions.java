@@ -126,7 +126,12 @@ public record CsvOptions(
             return List.of();
         }
         if (!given.has("auto_type_candidates")) {
-            return TypeDetection.USUAL_TYPES;
+            // A format such as %d%m%Y says that what fits it is no number.
+            boolean formats = given.has("dateformat") || given.has("timestampformat");
+            return TypeDetection.USUAL_TYPES.stream()
+                    .sorted(Comparator.comparing(
+                            type -> formats && type.kind() != Type.Kind.DATE && type.kind() != Type.Kind.TIMESTAMP))
+                    .toList();
         }
         List<Type> types = new ArrayList<>(given.types("auto_type_candidates"));
         types.remove(Type.VARCHAR);

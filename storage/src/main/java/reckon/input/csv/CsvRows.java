@@ -34,6 +34,7 @@ final class CsvRows implements FileRows {
 
     private final boolean endsFile;
     private final EndLines ends;
+    private final Subtotals subtotals;
     /** What comes before the range counts as one. */
     private long windowsWithRows;
 
@@ -55,6 +56,7 @@ final class CsvRows implements FileRows {
         records = new Records(
                 dialect, new TextBuffer(text, start, file.isPlain() ? range.length() : Integer.MAX_VALUE), bad);
         ends = new EndLines(file, dialect, records);
+        subtotals = new Subtotals(file, dialect, records);
         windowsWithRows = range.start() == 0 ? 0 : 1;
         List<CsvColumn> columns = dialect.columns();
         wanted.forEach(column -> readers.add(
@@ -113,6 +115,7 @@ final class CsvRows implements FileRows {
     @Override
     public void check(int[] rows, int count) {
         convertRest(rows, count, (_, record) -> fail(record));
+        subtotals.among(rows, count).ifPresent(this::fail);
         if (windowsWithRows == 1) {
             ends.seeFirst(rows, count);
         }

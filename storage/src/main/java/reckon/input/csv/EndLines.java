@@ -27,7 +27,7 @@ final class EndLines {
             Pattern.compile("(?=.*\\d)\\S+").asMatchPredicate();
     private static final Predicate<String> SENTENCE = Pattern.compile(" |^<").asPredicate();
     private static final Predicate<String> LABEL = Pattern.compile("(?iu)\\W*(" + TotalsLine.WORD
-                    + "|average|count|rows|records|trailer|footer|eof)([ :(].*|_\\D*|\\W*)")
+                    + "|average|count|rows|records|trailer|footer|eof|ende?)([ :(].*|_\\D*|\\W*)")
             .asMatchPredicate();
     private static final Predicate<String> HAS_DIGIT = Pattern.compile("\\d").asPredicate();
 
@@ -86,9 +86,12 @@ final class EndLines {
     private Optional<BadRecord> faultOf(List<Line> lines, int row, boolean atTop) {
         BadRecord record = lines.get(row).record;
         return Optional.ofNullable(lines.get(row).passed ? kindOf(lines, row, atTop) : null)
-                .map(kind ->
-                        BadRecord.shown(record.text()) + " is " + kind + ". Remove it, or drop it with a simple filter")
-                .map(cause -> new BadRecord(record.offset(), null, record.text(), cause));
+                .map(kind -> refusal(record, kind));
+    }
+
+    static BadRecord refusal(BadRecord record, String kind) {
+        String cause = BadRecord.shown(record.text()) + " is " + kind + ". Remove it, or drop it with a simple filter";
+        return new BadRecord(record.offset(), null, record.text(), cause);
     }
 
     private @Nullable String kindOf(List<Line> lines, int row, boolean atTop) {

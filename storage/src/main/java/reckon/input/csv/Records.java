@@ -221,6 +221,13 @@ final class Records {
         return false;
     }
 
+    /** The first bytes of a row as they are written, until the next call. */
+    Field startOf(int row, int bytes) {
+        field.start = starts[row];
+        field.end = Math.min(field.start + bytes, row + 1 < rows ? starts[row + 1] : text.position);
+        return field;
+    }
+
     long offsetOf(int row) {
         return text.offset + starts[row];
     }

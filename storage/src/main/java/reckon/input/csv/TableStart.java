@@ -184,15 +184,20 @@ final class TableStart {
                 });
     }
 
-    /** A header with spaces around a name, or a first record with one after every delimiter. */
+    /** A header with spaces around a name, or first records that all have one after every delimiter. */
     private boolean isPadded(Line line, boolean header) {
+        return hasPadding(line, header)
+                && (header || lines.below(line).stream().allMatch(other -> hasPadding(other, false)));
+    }
+
+    private boolean hasPadding(Line line, boolean header) {
         String quote = Pattern.quote(Character.toString(line.syntax().quote()));
         String text = lines.textOf(line).replaceAll("(?s)" + quote + ".*?" + quote, "quoted");
         String delimiter = line.syntax().delimiter();
         return header
                 ? text.contains(delimiter + " ") || text.contains(" " + delimiter)
                 : text.contains(delimiter)
-                        && !Pattern.compile(Pattern.quote(delimiter) + "(?! )")
+                        && !Pattern.compile(Pattern.quote(delimiter) + "(?! |\\R?\\z)")
                                 .matcher(text)
                                 .find();
     }

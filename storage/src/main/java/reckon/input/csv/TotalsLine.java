@@ -74,10 +74,10 @@ final class TotalsLine {
         Sums part = new Sums();
         // Subtotals without a label have some of its gaps.
         Sums full = new Sums();
-        try (CsvFile.Text text = file.text(new ByteRange(0, file.size()))) {
+        try (CsvFile.Text text = stretch.start() == 0 ? file.again() : file.text(new ByteRange(0, file.size()))) {
             TextBuffer buffer = new TextBuffer(text, text.skip(dialect.firstRecord()), Integer.MAX_VALUE);
             Records records = new Records(dialect, buffer, _ -> {});
-            while (records.advance(Records.WINDOW_FIELDS)) {
+            while (buffer.offset < stretch.end() && records.advance(Records.WINDOW_FIELDS)) {
                 for (int row = 0; row < records.rows() && records.offsetOf(row) < stretch.end(); row++) {
                     List<String> other = EndLines.fieldsOf(records, row, fields.size());
                     if (LABEL.matcher(other.get(Math.max(0, label))).matches()) {

@@ -16,6 +16,8 @@ final class NumberText {
 
     private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf|infinity)");
 
+    private static final Pattern AS_IN_JAVA = Pattern.compile("-?[1-9]\\.\\d+E([7-9]|[1-9]\\d+)");
+
     private final Type type;
     private final Spelling spelling;
     private final Strictness strictness;
@@ -66,6 +68,8 @@ final class NumberText {
         if (strictness == Strictness.DECLARED) {
             return addsZeros && !type.isFloatingPoint() ? null : number;
         }
+        // Java, and so Spark, writes every DOUBLE from ten million on in this form, and leaves out no digit.
+        boolean fromJava = type.isFloatingPoint() && AS_IN_JAVA.matcher(text).matches();
         boolean pointless = parts.group(3) == null;
         boolean code = (whole.length() > 1 && whole.startsWith("0"))
                 || (pointless && (text.startsWith("+") || (!exponent.isEmpty() && !exponent.contains("-"))));
@@ -73,7 +77,7 @@ final class NumberText {
                 && !(pointless && exponent.isEmpty())
                 && !type.isFloatingPoint()
                 && type.kind() != Type.Kind.DECIMAL;
-        return addsZeros || code || showsAnotherType ? null : number;
+        return (addsZeros && !fromJava) || code || showsAnotherType ? null : number;
     }
 
     private @Nullable Exact exact(BigDecimal number) {

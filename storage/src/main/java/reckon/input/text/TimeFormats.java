@@ -28,6 +28,8 @@ final class TimeFormats {
     private static final Pattern AGREES_WITH_ISO =
             Pattern.compile("|%Y-%-?m-%-?d([ T]%-?H:%-?M(:%-?S.*)?)?|(%-?[dmybB]|%Y[/.]?%-?m).*");
 
+    private static final Pattern SPELLED_ZONE =
+            Pattern.compile("((?:UTC|GMT)(?:" + OFFSET + ")?|Z\\b)|[-+]\\d\\d(:?\\d\\d)?$");
     private static final Pattern TOKEN = Pattern.compile("%-?(.)|\\s+|.");
     private static final Pattern ADJOINING_NUMBERS = Pattern.compile("%[YymdHIMS]%[YymdHIMS]");
 
@@ -35,6 +37,13 @@ final class TimeFormats {
 
     private static Pattern withTime(String date) {
         return Pattern.compile(date + "(?:(?: +|T)" + CLOCK + ")?", Pattern.CASE_INSENSITIVE);
+    }
+
+    /** A zone that a format spells out is the zone of its values. */
+    static String readingZone(String format) {
+        return format.matches(".*%[zZ].*")
+                ? format
+                : SPELLED_ZONE.matcher(format).replaceFirst(zone -> zone.group(1) == null ? "%z" : "%Z");
     }
 
     static boolean agreesWithIso(String format) {

@@ -40,7 +40,11 @@ final class TimeText {
     }
 
     private static String format(Type type, Spelling spelling) {
-        return type.kind() == Kind.DATE ? spelling.dateFormat() : spelling.timestampFormat();
+        return switch (type.kind()) {
+            case DATE -> spelling.dateFormat();
+            case TIMESTAMPTZ -> TimeFormats.readingZone(spelling.timestampFormat());
+            default -> spelling.timestampFormat();
+        };
     }
 
     static boolean readsIso(Type type, Spelling spelling) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 
@@ -57,7 +58,10 @@ public final class TypeDetection {
             Type type = wide ? wideDecimal(texts) : candidates.get(i);
             TextType reader = wide ? reader(type) : readers.get(i);
             if (texts.stream().allMatch(text -> fits(reader, text))) {
-                return (type.isFloatingPoint() || type.scale() > 0) && wouldMerge(texts) ? Type.VARCHAR : type;
+                return (type.isFloatingPoint() || type.scale() > 0)
+                                && !namesakes(texts, spelling.point()).isEmpty()
+                        ? Type.VARCHAR
+                        : type;
             }
         }
         return Type.VARCHAR;
@@ -100,24 +104,31 @@ public final class TypeDetection {
         return Type.decimal(MAX_DECIMAL_DIGITS, Math.clamp(scale, 0, MAX_DECIMAL_DIGITS));
     }
 
-    /** The tariffs 1.1 and 1.10 would become one. That 0 and 0.00 do is no sign of a code. */
-    private boolean wouldMerge(Collection<String> texts) {
+    public boolean hasFraction(String text) {
+        return significantPart(text, spelling.point()) != null;
+    }
+
+    /** Two spellings of one number, such as the tariffs 1.1 and 1.10, or none. That 0 and 0.00 are is no sign of a code. */
+    public static List<String> namesakes(Collection<String> texts, char point) {
         Map<String, String> spellings = new HashMap<>();
         for (String text : texts) {
             String number = text.strip();
-            int point = number.indexOf(spelling.point());
-            int end = number.length();
-            while (point >= 0 && number.charAt(end - 1) == '0') {
-                end--;
-            }
-            if (point >= 0
-                    && end > point + 1
-                    && !spellings
-                            .computeIfAbsent(number.substring(0, end), _ -> number)
-                            .equals(number)) {
-                return true;
+            String significant = significantPart(number, point);
+            String first = significant == null ? number : spellings.computeIfAbsent(significant, _ -> number);
+            if (!first.equals(number)) {
+                return List.of(first, number);
             }
         }
-        return false;
+        return List.of();
+    }
+
+    /** Without the zeros at its end. Null for a whole number. */
+    private static @Nullable String significantPart(String number, char point) {
+        int at = number.indexOf(point);
+        int end = number.length();
+        while (at >= 0 && number.charAt(end - 1) == '0') {
+            end--;
+        }
+        return at >= 0 && end > at + 1 ? number.substring(0, end) : null;
     }
 }

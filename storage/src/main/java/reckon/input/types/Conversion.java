@@ -102,6 +102,10 @@ public final class Conversion {
     private String meant(String value, Leaf leaf, Type type) {
         String exact = switch (leaf) {
             case ORDINARY, NOTHING, IN_LEGACY_LIST, DATE, INSTANT -> value;
+            case OLD_INSTANT -> {
+                onlyCasts = false;
+                yield "timezone('UTC', " + value + ")";
+            }
             case INT96 ->
                 "make_timestamptz(epoch_us(%s['date'] + %s))"
                         .formatted(value, cast(inMicroseconds(value + "['time']", type), Type.of(Kind.TIME)));

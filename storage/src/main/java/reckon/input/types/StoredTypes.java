@@ -2,6 +2,7 @@ package reckon.input.types;
 
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,6 +16,8 @@ public final class StoredTypes {
     /** A quoted name, or a type that plans lack. A name without quotes has a space after it. */
     private static final Pattern FOREIGN = Pattern.compile(
             "\"[^\"]*+\"|\\b(?:(?<time>TIMESTAMPTZ|TIME)_NS|(?<shape>GEOMETRY)(?:\\((?:'[^']*+')++\\))?)(?![ \\w])");
+
+    private static final Set<Leaf> TAKEN_FOR_LOCAL = Set.of(Leaf.INT96, Leaf.OLD_INSTANT);
 
     private StoredTypes() {}
 
@@ -44,6 +47,6 @@ public final class StoredTypes {
         }
         Iterator<Leaf> leaves = column.leaves().iterator();
         return Optional.of(NestedTypes.withLeaves(
-                type, leaf -> leaves.next() == Leaf.INT96 ? Type.of(Type.Kind.TIMESTAMPTZ) : leaf));
+                type, leaf -> TAKEN_FOR_LOCAL.contains(leaves.next()) ? Type.of(Type.Kind.TIMESTAMPTZ) : leaf));
     }
 }

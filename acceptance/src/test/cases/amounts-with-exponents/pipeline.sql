@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT max(amount) AS most FROM read_csv('spark.csv');

@@ -1,0 +1,1 @@
+CREATE TABLE t AS FROM read_csv('b.csv', header = false, columns = {id: 'BIGINT', code: 'VARCHAR'});

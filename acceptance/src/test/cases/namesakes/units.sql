@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT sum(s.a) FROM 'units/*.parquet';

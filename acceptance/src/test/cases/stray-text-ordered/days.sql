@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT max(day) FROM 'days.csv';

@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT max(depot) FROM read_csv('e');

@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT max(v) FROM (UNPIVOT 'a.csv' ON amount INTO NAME k VALUE v);

@@ -1,0 +1,16 @@
+# A subtotal between records was billed
+
+**Found by** an independent tester (a model); the manual admitted it. `Subtotal,,30` in the middle of a file added 30 to the bill.
+
+**Cause.** Only the first two and last four records were examined.
+
+**Fix.** `Subtotals` looks at the first 48 bytes of every row that passes the filters, without making a text, for the start of a label or
+an empty first field. `Subtotal` or `Grand total` in the first field, with a gap, is refused at once. Any other suspect must be the sum
+of the records above it, by the rules for a last line. That takes a second reading, so only four are tested, within 32 MiB: one refusal
+ends the run, and a report shows itself early.
+
+**What lost.** Accepting any run of rows above as the addends: with small counts, a customer called Total meets one in three times.
+
+**Cost.** One table look-up for each of up to 48 bytes a row.
+
+**Test.** `CsvEndLinesTest.aTotalIsFoundBetweenManyRecords`, and `aRecordThatResemblesOneThereIsARow` for the other direction.

@@ -1,0 +1,106 @@
+package reckon.input.csv;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.parquet.ByteRange;
+
+/** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */
+final class Subtotals {
+    /** No customer is called so, and with a gap beside it, it needs no sum to show what it is. */
+    private static final Pattern SURE_LABEL =
+            Pattern.compile("(?iu)\\W*(sub[- ]?total|grand total|(zwischen|gesamt|end)summe|sous-total)([ :(].*|\\W*)");
+
+    /** The labels of {@link TotalsLine} start so. */
+    private static final int[] STARTS = Stream.of(
+                    "tota", "summ", "suma", "sum ", "sum,", "sum;", "somm", "gesa", "erge", "raze", "celk", "итого",
+                    "Итого", "ИТОГО", "合計", "合计", "总计")
+            .mapToInt(word -> ByteBuffer.wrap(word.getBytes(UTF_8)).getInt() | Subtotals.SMALL_LETTERS)
+            .sorted()
+            .toArray();
+
+    private static final int SMALL_LETTERS = 0x20202020;
+    private static final int LABEL_BYTES = 48;
+
+    /** By the last two bytes of a start. */
+    private static final boolean[] MAY_END = new boolean[1 << Short.SIZE];
+
+    /** Each test of a sum reads the file again, slowly. A report shows itself by one of its first few totals. */
+    private static final int MOST_TESTS = 4;
+
+    private static final int MOST_LOOKS = 10_000;
+    private static final long MOST_BYTES_READ_AGAIN = 32 << 20;
+
+    static {
+        Arrays.stream(STARTS).forEach(start -> MAY_END[start & 0xffff] = true);
+    }
+
+    private final CsvFile file;
+    private final CsvDialect dialect;
+    private final Records records;
+    private int tests;
+    private int looks;
+    private long bytesReadAgain;
+
+    Subtotals(CsvFile file, CsvDialect dialect, Records records) {
+        this.file = file;
+        this.dialect = dialect;
+        this.records = records;
+    }
+
+    /** @param rows those of the window that have passed the filters */
+    Optional<BadRecord> among(int[] rows, int count) {
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            if (mayBeOne(row) && isOne(row)) {
+                return Optional.of(EndLines.refusal(records.describe(row, "", ""), "the total of the lines above it"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** It is asked of every row, so it makes no text. */
+    private boolean mayBeOne(int row) {
+        boolean mayTest = mayTest(row);
+        Field start = records.startOf(row, LABEL_BYTES);
+        for (int at = start.start, last = 0; at < start.end; at++) {
+            last = (last << Byte.SIZE) | (start.text[at] & 0xff) | SMALL_LETTERS;
+            if (MAY_END[last & 0xffff] && Arrays.binarySearch(STARTS, last) >= 0) {
+                return mayTest
+                        || SURE_LABEL
+                                .matcher(String.valueOf(records.field(row, 0, false)))
+                                .matches();
+            }
+        }
+        return mayTest && records.field(row, 0, false) == null;
+    }
+
+    private boolean mayTest(int row) {
+        return tests < MOST_TESTS
+                && looks < MOST_LOOKS
+                && bytesReadAgain + records.offsetOf(row) <= MOST_BYTES_READ_AGAIN;
+    }
+
+    private boolean isOne(int row) {
+        List<String> fields = EndLines.fieldsOf(records, row, dialect.columns().size());
+        TotalsLine totals = new TotalsLine(fields, dialect);
+        if (!totals.isSuspect()) {
+            looks++;
+            return false;
+        }
+        if (SURE_LABEL.matcher(fields.getFirst()).matches() && fields.contains("")) {
+            return true;
+        }
+        if (!mayTest(row)) {
+            return false;
+        }
+        tests++;
+        bytesReadAgain += records.offsetOf(row);
+        return totals.isSumOf(new ByteRange(0, records.offsetOf(row)), false, file);
+    }
+}
