@@ -85,9 +85,12 @@ final class PlanningOptions {
 
     /** Plans in this process, for a cluster that need not exist. Earlier runs are those of the user's own cluster. */
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
+        return here(LocalCluster.ofUser().warehouse(), cluster, work);
+    }
+
+    <T> T here(String warehouse, PlanOptions.Cluster cluster, Function<Planning, T> work) {
         PipelineRequest request = request(null, null, false);
         try (LocalSite site = new LocalSite()) {
-            String warehouse = LocalCluster.ofUser().warehouse();
             Catalog catalog = Catalog.shared(site, request.input(), warehouse);
             PublishedView published = PublishedView.of(Warehouse.open(warehouse), replaces);
             return Planning.with(request, Instant.now(), catalog, site, published, cluster, work);

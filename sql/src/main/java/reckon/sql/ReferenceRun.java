@@ -18,8 +18,8 @@ import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 
 /**
- * Runs a pipeline in one DuckDB process, as written but for where its paths start. It shares no plan, operator or file
- * reader with the engine, so that it can judge the engine's output.
+ * Runs a pipeline in one DuckDB process, as written but for where its paths start. It shares no plan or operator
+ * with the engine, and by itself no file reader, so that it can judge the engine's output.
  *
  * @param warehouse where {@code published/} leads; without one, to the input's folder of that name
  * @param lastNumbers where each series stands
@@ -36,6 +36,12 @@ public record ReferenceRun(
     /** The last ignores the order in {@code row_number(ORDER BY x) OVER ()} on a stored table. */
     private static final String DISABLED_OPTIMIZERS = Databases.WRITTEN_SQL_DISABLES + ",window_rewriter";
 
+    /** Stands in for DuckDB's readers of the input. */
+    public interface Reader {
+        /** SQL for a table with the source's rows, from files under the input or the output. */
+        String tableOf(SourceSpec spec);
+    }
+
     /** In UTC, on all cores, with each view computed once. */
     public static ReferenceRun of(Path input, Map<String, String> variables, Map<String, Long> lastNumbers) {
         return new ReferenceRun(
@@ -48,18 +54,23 @@ public record ReferenceRun(
      * @return the names of the tables
      */
     public List<String> run(String fileName, String sql, Path out) {
-        return run(fileName, sql, out, SourceSpec::globs);
+        return run(fileName, sql, out, SourceSpec::globs, null);
     }
 
     /** @param earlier the paths in the warehouse for a source under {@code published/} */
-    public List<String> run(String fileName, String sql, Path out, Function<SourceSpec, List<String>> earlier) {
+    public List<String> run(
+            String fileName,
+            String sql,
+            Path out,
+            Function<SourceSpec, List<String>> earlier,
+            @Nullable Reader reader) {
         try {
             Path target = Files.createDirectories(out).toRealPath();
             // A folder such as day=2027-01-04 above the input would become a column, so files are read through links.
             Path links = Files.createTempDirectory("reckon-reference");
             Path spill = target.resolve(".spill-" + links.getFileName());
             try {
-                return run(fileName, sql, target, links, spill, earlier);
+                return run(fileName, sql, target, links, spill, earlier, reader);
             } finally {
                 for (Path link : List.of(links.resolve("input"), links.resolve("published"), links)) {
                     Files.deleteIfExists(link);
@@ -74,7 +85,13 @@ public record ReferenceRun(
     }
 
     private List<String> run(
-            String fileName, String sql, Path out, Path links, Path spill, Function<SourceSpec, List<String>> earlier)
+            String fileName,
+            String sql,
+            Path out,
+            Path links,
+            Path spill,
+            Function<SourceSpec, List<String>> earlier,
+            @Nullable Reader reader)
             throws IOException, SQLException {
         if (!Files.isDirectory(input)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the input " + input + " is not a folder");
@@ -102,7 +119,9 @@ public record ReferenceRun(
                     session,
                     empty,
                     new HiddenCasts(empty),
-                    spec -> read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
+                    spec -> reader != null && !spec.published()
+                            ? reader.tableOf(spec)
+                            : read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
             for (Definition definition : definitions) {
                 line = definition.line();
                 StrictCasts.during(session, () -> {

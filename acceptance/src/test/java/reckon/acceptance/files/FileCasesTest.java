@@ -20,6 +20,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
@@ -81,6 +82,41 @@ class FileCasesTest {
                             .as("%s: %s", name, table)
                             .isEqualTo(lines));
         }
+    }
+
+    /** It reads input as a run does, so it has each case's tables too. */
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("referenceCases")
+    void theReferenceGivesTheSame(String name, @TempDir Path out) throws IOException {
+        Path folder = CASES.resolve(name);
+        Expectations expected = Expectations.parse(Files.readAllLines(folder.resolve("expected.txt")))
+                .getFirst();
+        List<Object> words = new ArrayList<>(List.of(
+                "reference",
+                folder.resolve("pipeline.sql"),
+                "--input",
+                folder.resolve("input"),
+                "--out",
+                out,
+                "--time-zone",
+                expected.request().path("time_zone").asString("UTC")));
+        expected.request()
+                .path("variables")
+                .forEachEntry((variable, value) -> words.add("--set=" + variable + "=" + value.asString()));
+        Reckon.Result result = Reckon.call(words.toArray());
+        assertThat(result.exitCode() == 0)
+                .as("%s: %s", name, result)
+                .isEqualTo(expected.error().isEmpty());
+        JsonNode run = ApiJson.MAPPER.createObjectNode().put("output", out.toString());
+        expected.tables()
+                .forEach((table, lines) ->
+                        assertThat(lines(run, table)).as(table).isEqualTo(lines));
+    }
+
+    static List<String> referenceCases() throws IOException {
+        return System.getProperty("cases") != null
+                ? cases()
+                : List.of("bad-values-unread", "csv-copied-file", "rejected-rows", "spark-legacy-calendar");
     }
 
     /** Without a bound, the sample of this file takes 1.8 GB. The first case is run so that all else has started. */

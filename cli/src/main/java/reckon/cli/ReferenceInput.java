@@ -1,0 +1,162 @@
+package reckon.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.commons.io.file.PathUtils;
+import reckon.input.Catalog;
+import reckon.input.InputFiles;
+import reckon.input.LocalSite;
+import reckon.input.Parallel;
+import reckon.input.PublishedFile;
+import reckon.input.Scanner;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.StagePlan;
+import reckon.planner.rewrite.ReadFields;
+import reckon.sql.BindSettings;
+import reckon.sql.Binder;
+import reckon.sql.Databases;
+import reckon.sql.ReferenceRun;
+import reckon.sql.Sql;
+import reckon.task.SourceCopy;
+
+/**
+ * Gives the reference run the input that a run would read. DuckDB reads the pinned files itself where it is known to read
+ * them rightly. Of any others it gets a copy, which Reckon's readers make.
+ */
+final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
+    private final LocalSite site = new LocalSite();
+    private final String root;
+    private final String timeZone;
+    private final Catalog catalog;
+    private final Path copies;
+    private final Supplier<StagePlan> plan;
+    private final Map<SourceSpec, String> tables = new HashMap<>();
+
+    /** @param plan the run's, which is asked for only if some of the input is bad */
+    ReferenceInput(Path input, String warehouse, Path out, String timeZone, Supplier<StagePlan> plan)
+            throws IOException {
+        root = input.toRealPath().toString();
+        this.timeZone = timeZone;
+        this.plan = plan;
+        catalog = Catalog.shared(site, root, warehouse);
+        copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
+    }
+
+    /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */
+    void check(
+            String file,
+            String sql,
+            Map<String, String> variables,
+            Function<SourceSpec, List<PublishedFile>> published) {
+        Pipeline pipeline;
+        try {
+            catalog.show(published);
+            pipeline =
+                    Binder.bind(file, sql, new BindSettings(variables, Instant.now(), timeZone), _ -> {}, catalog::pin);
+        } catch (ReckonException unbound) {
+            return;
+        }
+        catalog.check(pipeline, ReadFields.of(pipeline), new InputFiles(root, site, new TreeMap<>()));
+    }
+
+    @Override
+    public String tableOf(SourceSpec spec) {
+        return tables.computeIfAbsent(spec, _ -> {
+            Source source = catalog.pin(spec);
+
+            String files = Sql.list(Lists.map(source.files(), file -> Sql.glob(root + "/" + file.path())));
+            String direct = "read_parquet(" + files + ", hive_partitioning = false)";
+            return isPlain(source, files, direct) ? direct : copyOf(source);
+        });
+    }
+
+    /** Whether it is Parquet in which DuckDB finds the source's columns and types, and nothing that it may misread or refuse. */
+    private boolean isPlain(Source source, String files, String direct) {
+        if (source.spec().format() != SourceSpec.Format.PARQUET
+                || !source.spec().options().isEmpty()
+                || !InputFiles.areAlike(source)) {
+            return false;
+        }
+        String columns = Sql.commas(
+                source.fields(),
+                field -> "CAST(NULL AS " + field.type().sql() + ") AS " + Sql.identifier(field.name()));
+        String described = "(SELECT list((column_name, column_type)) FROM (DESCRIBE %s))";
+        try (Connection connection = Databases.open(Databases.Settings.reading(Scanner.readableFolders(root)));
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery("SELECT " + described.formatted("FROM " + direct) + " = "
+                        + described.formatted("SELECT " + columns) + " AND NOT EXISTS (FROM parquet_kv_metadata("
+                        + files + ") WHERE CAST(key AS VARCHAR) LIKE 'org.apache.spark.%')"
+                        + " AND NOT EXISTS (FROM parquet_metadata(" + files
+                        + ") WHERE compression = 'LZ4' OR encodings LIKE '%SPLIT%')")) {
+            return result.next() && result.getBoolean(1);
+        } catch (SQLException refusedByDuckDb) {
+            return false;
+        }
+    }
+
+    private String copyOf(Source source) {
+        List<Column> all = IntStream.range(0, source.fields().size())
+                .mapToObj(id -> new Column(
+                        id,
+                        source.fields().get(id).name(),
+                        source.fields().get(id).type()))
+                .toList();
+        try {
+            return copyOf(source, all, all, Expr.Literal.TRUE);
+        } catch (ReckonException bad) {
+            // A run minds a bad value only in the columns that it reads, and in the rows that pass its filters.
+            PlannedScans scans = PlannedScans.of(source.spec(), plan).orElseThrow(() -> bad);
+            return copyOf(source, all, scans.among(all), scans.filter());
+        }
+    }
+
+    private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter) {
+        List<String> files = Parallel.map(
+                IntStream.range(0, source.files().size()).boxed().toList(),
+                Runtime.getRuntime().availableProcessors(),
+                file -> {
+                    Path copy = copies.resolve(UUID.randomUUID() + ".parquet");
+                    SourceCopy.write(root, source, file, read, filter, timeZone, copy);
+                    return Sql.glob(copy.toString());
+                });
+        String select = Sql.commas(
+                all,
+                column -> "CAST(%s AS %s) AS %s"
+                        .formatted(
+                                !files.isEmpty() && read.contains(column) ? "c" + column.id() : "NULL",
+                                column.type().sql(),
+                                Sql.identifier(column.name())));
+        return "(SELECT " + select
+                + (files.isEmpty()
+                        ? " LIMIT 0)"
+                        : " FROM read_parquet(" + Sql.list(files) + ", hive_partitioning = false))");
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (site;
+                catalog) {
+            PathUtils.deleteDirectory(copies);
+        }
+    }
+}
