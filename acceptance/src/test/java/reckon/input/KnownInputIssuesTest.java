@@ -1,0 +1,291 @@
+package reckon.input;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.columns.Batches;
+import reckon.columns.RowFilter;
+import reckon.columns.RowFilters;
+import reckon.input.InputSite.Survey;
+import reckon.input.InputSite.SurveyRequest;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Split;
+import reckon.plan.Type;
+import reckon.sql.Databases;
+import reckon.sql.Sql;
+
+/** Input that is misread, or refused without need. In the texts of files a slash is a line feed. */
+class KnownInputIssuesTest {
+    private final LocalSite site = new LocalSite();
+
+    @TempDir
+    Path root;
+
+    @AfterEach
+    void close() {
+        site.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            quoteCharacter = '`',
+            value = {
+                "a second table of texts is read as records~who,city/Acme,Kiel//depot,manager/North,Ann",
+                "a first record of words is taken for the header~Acme,Kiel/Beta,Ulm",
+                "a short total without a label is a record~who,kg/a,10/b,20/,30",
+                "thousands with a point throughout are read as decimals~who|kg/a|1.250/b|2.500",
+                "Spark's escapes are kept under another name than Spark's~id,path/1,\"c:\\\\dir, x\""
+            })
+    void aFileWithTwoMeaningsIsRefused(String bug, String text) throws IOException {
+        write("a.csv", text);
+        ExpectedToFail.because(
+                bug, () -> assertThatThrownBy(() -> rows("a.csv")).isInstanceOf(ReckonException.class));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {
+                "a record that happens to be a sum is refused~id,who,kg/S1,a,1/S2,b,2/S3,c,3/S4,,6",
+                "three decimals need an option beside semicolons~who;kg/a;1.250"
+            })
+    void aCleanFileIsRead(String bug, String text) throws IOException {
+        write("a.csv", text);
+        ExpectedToFail.because(bug, () -> assertThatCode(() -> rows("a.csv")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void aCopyUnderAnUnrelatedNameIsRefused() throws IOException {
+        Files.copy(write("upload-8f3a.csv", "id/1/2/"), root.resolve("upload-91bc.csv"));
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Source source = catalog.pin(spec("*.csv"));
+            ExpectedToFail.because(
+                    "it is billed twice",
+                    () -> assertThatThrownBy(() -> catalog.refuseCopies(source, files()))
+                            .hasMessageContaining("copy"));
+        }
+    }
+
+    @Test
+    void aFileWhoseWriterHasStalledIsNotCommitted() throws IOException {
+        try (OutputStream upload = Files.newOutputStream(root.resolve("a.csv"))) {
+            upload.write("id\n1\n".getBytes(ISO_8859_1));
+            List<Source> sources = List.of(pin("a.csv"));
+            ExpectedToFail.because(
+                    "it is billed short",
+                    () -> assertThatThrownBy(() -> new Delivery(files(), List.of()).requireFinished(sources))
+                            .hasMessageContaining("a.csv"));
+        }
+    }
+
+    @Test
+    void aTouchOfALargeFileIsNoChange() throws IOException {
+        Path file = write("a.csv", "id/" + "1/".repeat(200_000));
+        Source source = pin("a.csv");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+        ExpectedToFail.because(
+                "it fails the run", () -> assertThatCode(() -> scan(source)).doesNotThrowAnyException());
+    }
+
+    @Test
+    void codesBeyondTheSampleStayApart() throws IOException {
+        write("a.csv", "code,kg/" + "1.1,5/".repeat(30_000) + "1.10,5/");
+        ExpectedToFail.because(
+                "1.1 and 1.10 become one number",
+                () -> assertThat(pin("a.csv").fields().getFirst().type()).isEqualTo(Type.VARCHAR));
+    }
+
+    @Test
+    void aFolderKeyThatContradictsItsFileIsRefused() throws IOException {
+        write("depot=7/a.csv", "depot,kg/8,5");
+        ExpectedToFail.because(
+                "the key is ignored",
+                () -> assertThatThrownBy(() -> rows("*/a.csv")).hasMessageContaining("depot"));
+    }
+
+    @Test
+    void aDeclaredColumnIsCheckedInRowsThatAFilterDrops() throws IOException {
+        write("a.csv", "id,kg/1,5/2,heavy/");
+        Source source = pin("a.csv", "types", "{kg: 'BIGINT'}");
+        Expr first = new Expr.Compare(
+                Expr.Comparison.EQUAL, columns(source).getFirst().ref(), new Expr.Literal(Type.BIGINT, "1"));
+        RowFilter filter = RowFilters.compile(first).orElseThrow();
+        ExpectedToFail.because(
+                "a damaged value passes there",
+                () -> assertThatThrownBy(() -> scan(source, filter)).hasMessageContaining("heavy"));
+    }
+
+    @Test
+    void aFlippedBitInAPageWithoutAChecksumIsNoticed() throws Exception {
+        Path file = copy("SELECT 'v' || range AS t FROM range(1000)", "a.parquet");
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("v500", "v501"), ISO_8859_1);
+        ExpectedToFail.because(
+                "it gives another value",
+                () -> assertThatThrownBy(() -> rows("a.parquet")).hasMessageContaining("a.parquet"));
+    }
+
+    @Test
+    void aStructFieldOfNullsFitsAnyType() throws Exception {
+        Files.copy(resource("field-of-nulls.parquet"), root.resolve("a.parquet"));
+        copy("SELECT {kg: 2::BIGINT, note: 'fragile'} AS leg", "b.parquet");
+        ExpectedToFail.because(
+                "it is taken for an INTEGER",
+                () -> assertThatCode(() -> rows("*.parquet")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void aNestedDecimalOfOver38DigitsIsRead() throws Exception {
+        Files.copy(resource("nested-wide-decimal.parquet"), root.resolve("a.parquet"));
+        ExpectedToFail.because(
+                "nested columns are left to DuckDB",
+                () -> assertThatCode(() -> rows("a.parquet")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void zstdWithALargeWindowIsRead() throws IOException {
+        Files.write(root.resolve("a.csv.zst"), HexFormat.of().parseHex("28b52ffd008829000069640a310a"));
+        ExpectedToFail.because(
+                "the decoder allows 8 MiB",
+                () -> assertThatCode(() -> rows("a.csv.zst")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void aStaleCopyIsNotBilledWhileTheCorrectedOnesMachineIsDown() throws IOException {
+        write("up/a.csv", "id,kg/1,5/");
+        write("down/a.csv", "id,kg/1,6/");
+        var machines = new TreeMap<>(Map.of("up", machine("up", true), "down", machine("down", false)));
+        try (Catalog catalog = Catalog.onMachines(machines, 1, site, "", "")) {
+            ExpectedToFail.because(
+                    "a silent machine is left out",
+                    () -> assertThatThrownBy(() -> catalog.pin(spec("a.csv"))).hasMessageContaining("a.csv"));
+        }
+    }
+
+    @Test
+    void aLinkThatIsSwappedAfterTheCheckLeadsToNoNodesState() throws IOException {
+        write("worker/worker.lock", "");
+        Path state = write("worker/state", "secret/1/");
+        Path file = write("a.csv", "public/1/");
+        Store folder = Store.at(root.toString(), false);
+        Store swapping = (Store) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Store.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("open")) {
+                        Files.delete(file);
+                        Files.createSymbolicLink(file, state);
+                    }
+                    return method.invoke(folder, arguments);
+                });
+        try (LocalSite racing = new LocalSite((_, _) -> swapping)) {
+            Survey survey = racing.survey(new SurveyRequest(root.toString(), spec("a.csv")));
+            ExpectedToFail.because(
+                    "the check and the read are two steps",
+                    () -> assertThat(survey.toString()).doesNotContain("secret"));
+        }
+    }
+
+    private RemoteSite machine(String name, boolean up) {
+        return (RemoteSite) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RemoteSite.class},
+                (_, method, _) -> method.getName().equals("sendsHeartbeats")
+                        ? (Object) up
+                        : CompletableFuture.completedFuture(Optional.of(List.of(site.survey(
+                                        new SurveyRequest(root.resolve(name).toString(), spec("a.csv")))))
+                                .filter(_ -> up)));
+    }
+
+    private InputStream resource(String name) {
+        return Objects.requireNonNull(getClass().getResourceAsStream("/known/" + name));
+    }
+
+    private Path write(String path, String text) throws IOException {
+        Files.createDirectories(root.resolve(path).getParent());
+        return Files.writeString(root.resolve(path), text.replace('/', '\n'));
+    }
+
+    private Path copy(String query, String path) throws SQLException {
+        try (Connection connection = Databases.open(Databases.Settings.reading(List.of(root)))) {
+            Databases.execute(
+                    connection,
+                    "COPY (" + query + ") TO " + Sql.literal(root.resolve(path).toString())
+                            + " (COMPRESSION uncompressed)");
+        }
+        return root.resolve(path);
+    }
+
+    private InputFiles files() {
+        return new InputFiles(root.toString(), site, new TreeMap<>());
+    }
+
+    /** @param option a name and its value, if any */
+    private static SourceSpec spec(String glob, String... option) {
+        return new SourceSpec(
+                glob.contains(".csv") ? SourceSpec.Format.CSV : SourceSpec.Format.PARQUET,
+                List.of(glob),
+                new TreeMap<>(option.length == 0 ? Map.<String, String>of() : Map.of(option[0], option[1])),
+                false);
+    }
+
+    private Source pin(String glob, String... option) {
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            return catalog.pin(spec(glob, option));
+        }
+    }
+
+    private static List<Column> columns(Source source) {
+        return IntStream.range(0, source.fields().size())
+                .mapToObj(id -> new Column(
+                        id,
+                        source.fields().get(id).name(),
+                        source.fields().get(id).type()))
+                .toList();
+    }
+
+    private int rows(String glob) {
+        return scan(pin(glob));
+    }
+
+    private int scan(Source source, RowFilter... filters) {
+        List<Split> splits = IntStream.range(0, source.files().size())
+                .mapToObj(file -> new Split(file, 0, 1))
+                .toList();
+        try (var duck = reckon.duck.Database.open(
+                        Databases.Settings.reading(Scanner.readableFolders(root.toString())));
+                Scanner rows =
+                        Scanner.open(root.toString(), source, splits, columns(source), List.of(filters), duck, true)) {
+            return Batches.collect(rows, Lists.map(columns(source), Column::type))
+                    .rows();
+        }
+    }
+}
