@@ -29,4 +29,5 @@ late. So a waiting client adds nothing to the log.
 ## Known limit
 
 If the reply to an admission is lost, and the run fails or is cancelled before the client repeats the request, the repeat
-starts the key again, as any submission of a failed key does. Closing that needs a request id in the ledger.
+starts the key again, as any submission of a failed key does. Closing that needs a request id in the ledger,
+which [it now has](bug-cancelled-submission-is-published.md).

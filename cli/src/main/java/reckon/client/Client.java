@@ -35,6 +35,7 @@ public final class Client {
     private final Duration patience;
     private final @Nullable Path nodes;
     private int current;
+    private boolean wasAccepted;
 
     /** @param patience for how long no leader may answer before the outcome is given up as unknown */
     public Client(List<Address> coordinators, Credentials credentials, Duration patience) {
@@ -116,6 +117,7 @@ public final class Client {
 
     private Optional<JsonNode> call(String path, @Nullable Object body, Runnable meanwhile) {
         Map<Address, String> troubles = new LinkedHashMap<>();
+        String rejection = null;
         Duration timeout = SHORTEST_TIMEOUT;
         long giveUp = System.nanoTime() + patience.toNanos();
         for (int tries = 1; ; tries++) {
@@ -124,6 +126,7 @@ public final class Client {
             try {
                 Endpoint.Response response = endpoint.call(path, body, timeout);
                 String error = response.body().path("error").asString("HTTP " + response.status());
+                wasAccepted |= response.status() != 401;
                 switch (response.status()) {
                     case 200 -> {
                         return Optional.of(response.body());
@@ -142,7 +145,11 @@ public final class Client {
                         troubles.put(endpoint.address(), error);
                     }
                     case 503 -> troubles.put(endpoint.address(), error);
-                    case 400, 401, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
+                    case 401 -> {
+                        troubles.put(endpoint.address(), error);
+                        rejection = error;
+                    }
+                    case 400, 413 -> throw new ReckonException(ReckonException.Kind.USAGE, error);
                     case 409 -> throw new ReckonException(ReckonException.Kind.TRANSIENT, error);
                     default -> throw new ReckonException(ReckonException.Kind.DATA, error);
                 }
@@ -154,6 +161,10 @@ public final class Client {
             }
             current = next;
             if (tries % endpoints.size() == 0) {
+                // While the token is being changed, some coordinators have the one and some the other.
+                if (rejection != null && !wasAccepted) {
+                    throw new ReckonException(ReckonException.Kind.USAGE, rejection);
+                }
                 if (System.nanoTime() - giveUp > 0) {
                     throw new NoMajorityException(String.join(
                             "; ",

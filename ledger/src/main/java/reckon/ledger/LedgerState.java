@@ -104,6 +104,10 @@ public final class LedgerState {
 
     private Reply startSeries(String name, long last) {
         Long standing = book.series().get(name);
+        // Its client may not have heard the answer.
+        if (standing != null && standing == last) {
+            return new Reply.Done();
+        }
         if (standing != null) {
             return new Refused(Reason.SERIES_EXISTS, "Series '%s' already exists, at %d".formatted(name, standing));
         }

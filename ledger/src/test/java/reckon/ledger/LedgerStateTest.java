@@ -167,6 +167,8 @@ class LedgerStateTest {
         assertRefused(new Command.StartSeries("INV", 7), Reason.SERIES_EXISTS);
         assertRefused(new Command.StartSeries("OLD", -1), Reason.INVALID);
         apply(new Command.StartSeries("OLD", 7));
+        assertThat(apply(new Command.StartSeries("OLD", 7))).isEqualTo(new Reply.Done());
+        assertRefused(new Command.StartSeries("OLD", 8), Reason.SERIES_EXISTS);
         assertThat(view.series()).isEqualTo(Map.of("INV", 1L, "OLD", 7L));
     }
 

@@ -42,6 +42,9 @@ public record PipelineRequest(
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
         }
+        if (input.indexOf('\0') >= 0) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "`input` has a NUL character, which no path can");
+        }
         if (maxRejects != null && maxRejects < 0) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--max-rejects cannot be negative");
         }

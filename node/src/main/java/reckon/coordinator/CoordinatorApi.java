@@ -204,7 +204,9 @@ record CoordinatorApi(
 
     private Optional<RunStatus> run(Leadership leader, Request request) {
         String id = request.query().get("id");
-        Function<LedgerView, Optional<Run>> find = view -> id == null ? view.run(request.argument()) : view.runEver(id);
+        Function<LedgerView, Optional<Run>> find = view -> id == null
+                ? view.run(request.argument())
+                : view.runEver(id).filter(run -> run.key().equals(request.argument()));
         // What becomes of one id is final, so a stale view can only be late. A key can pass to another run.
         if (id == null || services.majority().read(find).isEmpty()) {
             services.majority().apply(new Command.NoOp());

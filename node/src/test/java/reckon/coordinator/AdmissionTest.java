@@ -145,6 +145,10 @@ class AdmissionTest {
                         .isEqualTo("running");
                 assertThat(api.answer("runs/night?id=" + id, null).path("error").asString(""))
                         .isEqualTo("Cancelled");
+                assertThat(api.send("runs/billed?id=" + id, null).statusCode()).isEqualTo(404);
+                assertThat(api.send("runs", Map.of("key", "k", "sql", ENDLESS, "input", "/a\0"))
+                                .statusCode())
+                        .isEqualTo(400);
 
                 Files.move(warehouse, folder.resolve("away"));
                 HttpResponse<String> repeat = api.send("runs", billed);

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
@@ -246,6 +247,19 @@ class EarlierRunsTest {
                         "reckon_refused_timestamp_seconds{key=\"w-1\"}");
         client.post("/v1/runs/w-1/cancel", Map.of());
         assertThat(table(ended("w-2"), "w")).containsExactly("0,1", "1,2");
+    }
+
+    @Test
+    void aBackfillLetsANightOfAnotherSeriesPass() {
+        submit(
+                "backfill",
+                "CREATE TABLE backfill AS SELECT " + NEVER + " AS id, next_number('old', row_number() OVER ())");
+        JsonNode tonight = submit("tonight", "CREATE TABLE tonight AS SELECT next_number('new', 1)");
+        client.post("/v1/runs/backfill/cancel", Map.of());
+        assertThat(ended("tonight").path("state").asString()).isEqualTo("published");
+        ExpectedToFail.because(
+                "runs that draw numbers go one at a time, even on different series",
+                () -> assertThat(tonight.path("state").asString()).isNotEqualTo("queued"));
     }
 
     @Test
