@@ -14,10 +14,12 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import reckon.plan.Receipt;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.WarehouseMark;
 
 class ReplicaTest {
     private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");
     private static final Path FORMAT_2 = Path.of("src/test/resources/format-2");
+    private static final Path FORMAT_3 = Path.of("src/test/resources/format-3");
 
     /** Every kind of command of format 1. The entry at position i has index i, which gives the runs their ids. */
     private static List<Command> history() {
@@ -128,6 +130,35 @@ class ReplicaTest {
                 .isEqualTo(7);
         assertThat(view.refusals()).containsExactly(new Refusal("refused", 1, "no input"));
         assertThat(view.series()).isEqualTo(Map.of("INV", 6L, "OLD", 5L));
+    }
+
+    /** The entries hold every kind of change, and begin with the baseline of the sample of format 2. */
+    @Test
+    void readsEntriesAndASnapshotOfFormat3() throws IOException {
+        Log fromSnapshot = storedSnapshot(FORMAT_3);
+        assertSameContents(Log.of(storedEntries(FORMAT_3)), fromSnapshot);
+
+        LedgerView view = fromSnapshot.view();
+        assertThat(view.runs())
+                .extracting(run -> run.key() + " " + run.state() + " " + run.retention())
+                .containsExactly(
+                        "retired PUBLISHED RETIRED",
+                        "night PUBLISHED RETIRING",
+                        "fix PUBLISHED KEPT",
+                        "void VOID VOID",
+                        "remade COMMITTED KEPT",
+                        "waiting FAILED KEPT",
+                        "refused FAILED KEPT",
+                        "tonight COMMITTED KEPT");
+        Run tonight = view.run("tonight").orElseThrow();
+        assertThat(view.ledgerId()).isEqualTo("new");
+        assertThat(view.warehouse()).contains(new WarehouseMark("w", 9, 20));
+        assertThat(view.series()).isEqualTo(Map.of("INV", 8L, "OLD", 5L, "CRN", 4L));
+        assertThat(view.remaking()).contains(tonight);
+        assertThat(view.execution(tonight.id()).orElseThrow().agreed()).containsOnlyKeys("uuids");
+        assertThat(view.answerTo("first", "tonight")).contains(new Reply.Admitted(tonight, false));
+        assertThat(view.answerTo("planned", "waiting")).contains(new Reply.Refused(Reply.Reason.ENDED, "Cancelled"));
+        assertThat(view.refusals()).endsWith(new Refusal("refused", 2, "still no input"));
     }
 
     private static List<byte[]> storedEntries(Path format) throws IOException {
