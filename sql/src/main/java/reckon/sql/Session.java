@@ -133,9 +133,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
                         + call + ", '') AS tree)")
                 .getFirst();
         if (text == null) {
-            throw new Refusal(
-                    line,
-                    "the statement grows too large when its macros and aliases are written out; compute a part of it in an earlier view");
+            throw Limits.tooLarge(line);
         }
         if (text.isEmpty()) {
             throw new Refusal(

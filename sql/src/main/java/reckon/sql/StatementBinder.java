@@ -37,6 +37,7 @@ final class StatementBinder {
     private final Names names;
     private final HiddenCasts casts;
     private final ComparedTexts compared;
+    private final WrittenOut writtenOut;
 
     /** The views that call {@code error}, themselves or through another view. */
     private final Set<String> raisingViews = new HashSet<>();
@@ -57,6 +58,7 @@ final class StatementBinder {
         this.names = new Names(definitions, steps);
         this.casts = new HiddenCasts(session);
         this.compared = new ComparedTexts(session, context);
+        this.writtenOut = new WrittenOut(session);
         session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
@@ -84,6 +86,7 @@ final class StatementBinder {
     void bind(Definition definition) {
         Fragment body = definition.body();
         Restrictions.checkText(body, settings.variables());
+        writtenOut.check(definition);
         names.define(definition);
         List<Fragment.Edit> sources = sources(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
