@@ -7,7 +7,7 @@ import java.util.List;
 final class Machine {
     /** Work that is served in the order of its arrival. */
     static final class Line {
-        private final double bytesPerSecond;
+        double bytesPerSecond;
         private long freeMicros;
 
         Line(double bytesPerSecond) {

@@ -42,7 +42,8 @@ final class WrittenOut {
         if (!text.at(0).is("(") || start >= text.size()) {
             return 0;
         }
-        List<String> parameters = text.items(0).stream().map(item -> item.at(0).name()).toList();
+        List<String> parameters =
+                text.items(0).stream().map(item -> item.at(0).name()).toList();
         String query = text.at(start).is("table")
                 ? text.slice(start + 1, text.size()).text()
                 : "SELECT " + text.slice(start, text.size()).text();

@@ -1,11 +1,11 @@
 package reckon.acceptance.planner;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -104,10 +104,13 @@ class LongChainsTest {
     void aliasesAndMacrosThatWouldNeverBeBoundAreRefusedAtOnce() {
         List<String> pipelines = List.of(
                 "CREATE TABLE o AS SELECT v AS v0" + repeat(30, ", v%1$d + v%1$d AS v%2$d") + " FROM s0",
-                "CREATE MACRO twice(x) AS x + x; CREATE TABLE o AS SELECT " + "twice(".repeat(30) + "v" + ")".repeat(30) + " FROM s0",
-                "CREATE MACRO m0(x) AS x + x;" + repeat(9, "CREATE MACRO m%2$d(x) AS m%1$d(m%1$d(x));") + "CREATE TABLE o AS SELECT m9(v) FROM s0");
+                "CREATE MACRO twice(x) AS x + x; CREATE TABLE o AS SELECT " + "twice(".repeat(30) + "v" + ")".repeat(30)
+                        + " FROM s0",
+                "CREATE MACRO m0(x) AS x + x;" + repeat(9, "CREATE MACRO m%2$d(x) AS m%1$d(m%1$d(x));")
+                        + "CREATE TABLE o AS SELECT m9(v) FROM s0");
         for (String pipeline : pipelines) {
-            assertThatThrownBy(() -> engine.plan(START + pipeline, InProcess.OPTIONS)).hasMessageContaining("grows too large");
+            assertThatThrownBy(() -> engine.plan(START + pipeline, InProcess.OPTIONS))
+                    .hasMessageContaining("grows too large");
         }
     }
 
@@ -116,8 +119,10 @@ class LongChainsTest {
         String months = "CREATE VIEW months AS SELECT v AS m0" + repeat(30, ", v AS m%2$d") + " FROM s0;";
         assertThatCode(() -> engine.plan(
                         START + months + "CREATE MACRO capped(x, most) AS least(x, most + most);"
-                                + "CREATE TABLE a AS SELECT m0" + repeat(30, ", m%1$d + m%1$d + m%2$d AS m%2$d") + " FROM months;"
-                                + "CREATE TABLE b AS SELECT " + "capped(".repeat(30) + "v" + ", 9)".repeat(30) + " AS v FROM s0",
+                                + "CREATE TABLE a AS SELECT m0" + repeat(30, ", m%1$d + m%1$d + m%2$d AS m%2$d")
+                                + " FROM months;"
+                                + "CREATE TABLE b AS SELECT " + "capped(".repeat(30) + "v" + ", 9)".repeat(30)
+                                + " AS v FROM s0",
                         InProcess.OPTIONS))
                 .doesNotThrowAnyException();
     }
