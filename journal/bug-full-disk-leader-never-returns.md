@@ -6,7 +6,7 @@
 so the applier throws, and in its state of failure it loops without applying or ending. The standing changed only after the close.
 
 **Fix.** The standing changes first. `Closing` watches the close, and stops an applier that has failed. That takes reflection: interrupting the
-closing thread would leave the applier spinning on a core. The script then showed a second form: a server that had failed kept the folder's lock, so
-no later one could start. The member now waits for its division to close, and releases the lock itself.
+closing thread would leave the applier spinning on a core. Our first version stopped any failed applier. One that was closing the server itself then waited for its own end,
+and kept the folder's lock; the script showed that once in 20 tries. Now only one that the close waits for is stopped.
 
 **Test.** `ClosingTest`, which also shows that a comma in the folder's name works now. The library split that setting as a list, so such a cluster never started.

@@ -10,5 +10,6 @@
 a new cluster, but a `recover` after it can: it refuses a warehouse that holds nothing but this ledger's founding entry.
 `--accept-loss` overrides both. If ledger and warehouse both come from an older backup, nothing is left that knows the later numbers.
 So `recover` prints where each series stands, and the runbook says how to use up those that were lost.
+Likewise a run's record of its input is no longer written under a mount point whose warehouse has gone, where it would be lost.
 
-**Test.** `CustodyTest.ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted`.
+**Test.** `CustodyTest.ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted`, `WarehouseContract.recordIsNotWrittenWhereTheWarehouseHasGone`.

@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
+import reckon.api.Release;
 import reckon.client.NoMajorityException;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;
@@ -21,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "reckon",
         description = "Runs batch SQL pipelines on a cluster, and publishes their tables whole or not at all.",
-        version = "Reckon 0.4.0",
+        version = "Reckon " + Release.VERSION,
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:done",

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
+import reckon.api.Release;
 import reckon.client.Client;
 import reckon.client.Endpoint;
 import reckon.input.InputRoots;
@@ -147,19 +149,26 @@ public final class LocalCluster {
             Certificates.create(credentials().folder(), List.of());
         }
         Optional<Layout> stored = storedLayout();
-        if (stored.isPresent()) {
-            refuseIfACopyRuns();
-        }
+        // Fails if a copy of this folder answers, whose cluster the nodes would join.
+        List<String> releases = stored.isPresent() ? runningReleases() : List.of();
         if (credentials().needsUpgrade()) {
             // Nodes of the earlier release could not talk to any that start now.
             stored.ifPresent(_ -> stop());
             Certificates.upgrade(credentials());
+        } else if (!releases.stream().allMatch(Release.VERSION::equals)) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "the cluster in %s is running another release. Let its runs end, and stop it with `reckon cluster stop --dir` first."
+                            .formatted(folder));
         }
         Layout layout = stored.isPresent()
                 ? stored.get().withSize(size)
                 : Layout.onFreePorts(size).withWarehouse(warehouse);
         if (stored.isPresent()) {
             stop(workers().stream().skip(size.workers()).toList());
+            stop(workers().stream()
+                    .filter(worker -> worker.runsWithout(optionsOf(size)))
+                    .toList());
         } else {
             new LocalCoordinators(nodes("coordinator", layout.coordinators().size()), layout).initialize(credentials());
         }
@@ -175,28 +184,30 @@ public final class LocalCluster {
         new Readiness(this).await();
     }
 
-    /** Nodes that started now would join that one. */
-    private void refuseIfACopyRuns() {
+    private List<String> runningReleases() {
+        List<String> releases = new ArrayList<>();
         for (Endpoint coordinator : client(Duration.ZERO).endpoints()) {
             try {
-                var _ = coordinator.call("/v1/node", null, Duration.ofSeconds(1));
+                Endpoint.Response self = coordinator.call("/v1/node", null, Duration.ofSeconds(1));
+                if (self.status() == 200) {
+                    releases.add(self.body().path("release").asString(""));
+                }
             } catch (IOException down) {
                 // It is about to be started.
             }
         }
+        return releases;
+    }
+
+    private static List<String> optionsOf(Layout.Size size) {
+        return List.of("--slots", Integer.toString(size.slots()), "--memory", size.workerMemory());
     }
 
     private List<String> options(NodeProcess node, Layout layout) {
         Stream<String> own = node.role().equals("worker")
-                ? Stream.of(
-                        "--coordinators",
-                        String.join(",", layout.coordinators()),
-                        "--machine",
-                        node.id(),
-                        "--slots",
-                        Integer.toString(layout.size().slots()),
-                        "--memory",
-                        layout.size().workerMemory())
+                ? Stream.concat(
+                        Stream.of("--coordinators", String.join(",", layout.coordinators()), "--machine", node.id()),
+                        optionsOf(layout.size()).stream())
                 : Stream.of(
                         "--members",
                         new LocalCoordinators(coordinators(), layout).asOption(),

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,6 +43,14 @@ public record NodeProcess(Path cluster, String id, String role) {
         return lastPid()
                 .flatMap(ProcessHandle::of)
                 .filter(process -> process.info().commandLine().orElse("").contains(folder() + " "));
+    }
+
+    /** Whether it runs, and was not started with these words, one after the other. */
+    boolean runsWithout(List<String> words) {
+        return process()
+                .flatMap(process -> process.info().arguments())
+                .filter(arguments -> Collections.indexOfSubList(List.of(arguments), words) < 0)
+                .isPresent();
     }
 
     /** @param javaOptions come before those of the environment, which therefore win */

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.LifeCycle;
 
@@ -55,14 +56,22 @@ final class Closing {
     private static void stopIfFailed(RaftServer.Division division) {
         try {
             Object updater = call(call(division, "getState"), "getStateMachineUpdater");
-            Field state = updater.getClass().getDeclaredField("state");
-            state.setAccessible(true);
-            if (String.valueOf(state.get(updater)).equals("EXCEPTION")) {
+            // A thread that is stopped before the close has looked at it may be the one that closes, and would wait for
+            // itself.
+            boolean isAwaited = ((AtomicReference<?>) read(updater, "stopIndex")).get() != null
+                    || division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
+            if (isAwaited && String.valueOf(read(updater, "state")).equals("EXCEPTION")) {
                 call(updater, "stop");
             }
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this release of Ratis applies its entries otherwise", e);
         }
+    }
+
+    private static Object read(Object target, String name) throws ReflectiveOperationException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(target);
     }
 
     private static Object call(Object target, String name) throws ReflectiveOperationException {

@@ -184,7 +184,7 @@ public final class ReplicatedLedger implements AutoCloseable {
                     }
                     if (running.size() < majority) {
                         return refused(
-                                "Recovery needs %d running coordinators. Start them, with empty folders where their disks are gone."
+                                "Recovery needs %d running coordinators. Start them, with empty folders where their disks are gone. If their addresses are gone too, init and start a whole new set on the same warehouse, and recover that."
                                         .formatted(majority));
                     }
                     absentees.add(members.stream()

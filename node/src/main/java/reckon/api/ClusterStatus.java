@@ -1,5 +1,6 @@
 package reckon.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -57,5 +58,10 @@ public record ClusterStatus(
             String dir,
             @Nullable String waitingFor,
             boolean blocked,
-            @Nullable String otherLeader) {}
+            @Nullable String otherLeader) {
+        @JsonProperty
+        public String release() {
+            return Release.VERSION;
+        }
+    }
 }

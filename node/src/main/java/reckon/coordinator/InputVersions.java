@@ -45,7 +45,7 @@ record InputVersions(Records records, InputFiles input) {
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
         Night sampled = night.read(scans, name);
         if (!isRefused.test(sampled)) {
-            records.create(name, bytes);
+            records.add(name, bytes);
         }
         return sampled;
     }
@@ -89,7 +89,7 @@ record InputVersions(Records records, InputFiles input) {
                                             : ""));
                 });
         if (lost) {
-            records.create(night.input(), read.encode());
+            records.add(night.input(), read.encode());
         }
     }
 

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -27,6 +29,9 @@ import reckon.warehouse.Warehouse;
 
 /** Fences out every other ledger, and only then learns what they have committed. Its methods block. */
 final class Recovery {
+    /** Each has its night's samples, and a command is limited in size and time. */
+    private static final int RECEIPTS_A_COMMAND = 100;
+
     private final Majority majority;
     private final Warehouse warehouse;
     private final Logbook logbook;
@@ -60,7 +65,12 @@ final class Recovery {
                     seriesWith(contents));
         } while (taken.isEmpty());
         List<Receipt> unknown = finishUnknown(before, warehouse.contents());
-        majority.require(new Command.CatchUp(unknown));
+        unknown.stream()
+                .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
+                        .thenComparing(Receipt::runId)
+                        .thenComparing(Receipt::retention))
+                .gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND))
+                .forEach(receipts -> majority.require(new Command.CatchUp(receipts)));
         if (survey.wasForced()) {
             // One may have been cancelled, or have failed, in an entry that is lost.
             majority.read(LedgerView::undecided)

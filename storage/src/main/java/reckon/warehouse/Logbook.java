@@ -36,7 +36,7 @@ import tools.jackson.core.JsonParser;
  * <p>Any thread of any process may call, and every call blocks.
  */
 public final class Logbook {
-    private static final String IDENTITY = "identity.json";
+    static final String IDENTITY = "identity.json";
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
     private static final StoredFormat FORMAT = new StoredFormat(1);

@@ -2,6 +2,7 @@ package reckon.warehouse;
 
 import java.util.List;
 import java.util.Optional;
+import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
 /** The files that a warehouse keeps besides its runs. Each is written once, and appears whole and durably. */
@@ -11,6 +12,14 @@ public interface Records {
 
     /** Returns false if the name is taken, which may be the work of this call's own first try. */
     boolean create(String name, byte[] bytes);
+
+    /** For a record that may be there already. It is not written under a mount point whose warehouse has gone. */
+    default void add(String name, byte[] bytes) {
+        if (!exists(Logbook.IDENTITY)) {
+            throw new ReckonException(ReckonException.Kind.TRANSIENT, "The warehouse is empty or not mounted");
+        }
+        var _ = create(name, bytes);
+    }
 
     boolean exists(String name);
 

@@ -125,6 +125,15 @@ abstract class WarehouseContract {
         }
     }
 
+    @Test
+    void recordIsNotWrittenWhereTheWarehouseHasGone() {
+        Records records = warehouse().records();
+        assertThatThrownBy(() -> records.add("input", new byte[1])).hasMessageContaining("not mounted");
+        takeOver(new Logbook(warehouse()), "ledger");
+        records.add("input", new byte[1]);
+        assertThat(records.names("input")).containsExactly("input");
+    }
+
     static Logbook.Entry takeOver(Logbook logbook, String ledgerId) {
         return logbook.takeOver(logbook.read(null), null, ledgerId, new TreeMap<>())
                 .orElseThrow();

@@ -3,7 +3,10 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.join;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,8 +28,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.api.ApiJson;
 import reckon.client.Endpoint;
+import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.local.NodeProcess;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import tools.jackson.databind.JsonNode;
@@ -86,6 +92,41 @@ class LocalClusterGuardsTest {
         assertThat(Reckon.call("cluster", "start", "--dir", copy).expect(2).err())
                 .contains(refusal);
         assertThat(copy.resolve("pids")).doesNotExist();
+    }
+
+    @Test
+    void startAppliesANewSizeToRunningWorkers() {
+        NodeProcess worker = cluster.workers().getFirst();
+        Reckon.call("cluster", "start", "--dir", cluster.folder(), "--worker-memory=640m")
+                .expect(0);
+        ProcessHandle resized = worker.process().orElseThrow();
+        assertThat(resized.info().commandLine().orElseThrow()).contains("--memory 640m");
+
+        Reckon.call("cluster", "start", "--dir", cluster.folder()).expect(0);
+        assertThat(worker.process()).contains(resized);
+    }
+
+    @Test
+    void startRefusesRunningNodesOfAnotherRelease() throws IOException {
+        Path old = Files.createDirectories(folder.toRealPath().resolve("old/nodes"))
+                .getParent();
+        byte[] self = ApiJson.MAPPER.writeValueAsBytes(Map.of("dir", old + "/nodes/coordinator-1"));
+        HttpServer coordinator =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
+                    request.sendResponseHeaders(200, self.length);
+                    request.getResponseBody().write(self);
+                    request.close();
+                });
+        coordinator.start();
+        try {
+            List<String> addresses =
+                    List.of("127.0.0.1:" + coordinator.getAddress().getPort());
+            ApiJson.MAPPER.writeValue(old.resolve("cluster.json"), new Layout(1, addresses, cluster.size(), null));
+            assertThat(Reckon.call("cluster", "start", "--dir", old).expect(2).err())
+                    .contains("another release", "cluster stop");
+        } finally {
+            coordinator.stop(0);
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 
 /** Runs that are committed, and whose files are gone before they become visible. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -79,6 +80,9 @@ class LostStagingTest {
             Files.writeString(rebuilt.input.resolve("monday-2.csv"), "item\nmonday-a\nmonday-b\n");
             assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(5);
             assertThat(bills()).containsExactly("3,tuesday-a", "4,tuesday-b", "5,monday-a", "6,monday-b");
+            ExpectedToFail.because(
+                    "a committed run that has lost both its files and its input leaves a gap in the numbers",
+                    () -> assertThat(bills().getFirst()).startsWith("1,"));
         }
     }
 

@@ -1,0 +1,8 @@
+package reckon.api;
+
+/** The release that this build is. */
+public final class Release {
+    public static final String VERSION = "0.4.0";
+
+    private Release() {}
+}
