@@ -38,35 +38,52 @@ and 128 are kept. In 2,000 simulated pairs, a first run with a hundredth of the 
 99.8% of the time (2% before), and one with a thousandth 33%. A task reports 16 hashes plus three times its share, with the limit up
 to which it is complete.
 
-A later run with a hundredth of the rows has about one of the 128, which proves nothing. But the earlier run's record of its input lists every
-file. So a run with the same variables that is at least 16 times smaller is refused if most of its rows are in files with a size and
-fingerprint from that record. So is one that is 256 times larger and has the earlier one's files, if the SQL is the same too; with other SQL that is
-a growing folder. Rewritten files leave no evidence.
+A later run with a hundredth of the rows has about one of the 128, which proves nothing. So samples of numbers and times also have their least and
+greatest value, which tell ids that rise from night to night apart exactly. If that does not tell either, the run is refused.
 
-## Where it is judged
+## One rule
+
+Up to 0.4.0 the guard looked for proof that a night was the same, and four rounds of special cases each found more ways past it: `PossibleEvents`, slivers,
+sets of customers, `pickedSince`. A weak "no", such as no whole row in common, overrode a strong "yes", such as the same files. Now a run must show that it is
+*another* night, and the [manual](../docs/commands.md#keys) has the three ways. `SourcePair` ranks two sources from `SAME` to `UNRELATED`, `Resemblance` lets
+the largest decide, and `SecondBills` applies that to each rival.
 
 Series names are computed, and so are the samples, so the rule is in the commit. Numbering runs commit in turn, which settles
 two racing keys for free. The price is that a refused night has run first. Admission refuses only what is certain: the same
-tokens, read variables and files. Sampling small sources at admission would refuse sooner, but on the leader alone, and
-the series would still be unknown.
+tokens, read variables and files.
 
-To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other.
-`LeavesOutBilled` follows those tables' columns to an anti join or a filter below a numbering. A test of tonight's amount *plus* a
-balance is no such filter. A test of their difference may be, since that is how a pipeline bills only what has changed.
-At first every such test counted, because `amount - credit > 0` and `amount - billed > 0` are the same filter, and a credit then let a night be
-billed twice. They differ in what is *written*: only if the column that is read back gets that amount, or that difference, does a second run
-find nothing to bill. `Balances` checks this. To compare the two runs' outputs was rejected, since both kinds give the same customers other amounts.
+| Decision | What lost |
+|---|---|
+| The samples keep their old hashes, and only gain parts | A new sample would have left every night of 0.3.0 and 0.4.0 incomparable |
+| An id is a column with the most values | "Any column with a value for every few rows" makes the customer an id of a quiet night, and the customers never change |
+| Kept ids count from 16 rows, and only if nearly unique | In a list of three orders every column is unique |
+| Only rows that pass the filters are sampled | With all rows, one growing folder is the same night for ever |
+| A doubt is dropped if a run that stands resembles the rival as closely | A mark that `--again` leaves on the pipeline would switch that sign off against all runs, also after a deliberate second bill. The history needs no new state, and concerns only those rows |
+| But never between runs for one date, or for a certain sign | A third bill would pass after a second |
+| A refusal names the surest twin | Whoever overrules a doubt must first have heard of any certainty, since `--again` passes all |
+| Without a variable, the same ids with new amounts and no new time are refused, once | To pass them bills every correction of the README's pipeline twice |
 
-The exemption holds only against runs that those paths show. At first it held against all, and a table renamed in both places
-billed everything again. Replaced and retired runs stay exempt, since an operator took them out. So do all runs before one that
-was given `--again`, or a growing folder would need that every night. Without numbers there is no series to go by. A shared table
-alone would refuse `trial-*` beside `live-*`, so the earlier run's path must also match the new key. If its only table is renamed,
-it is known by its SQL with the tables' names taken out. A rename together with another edit is exactly what a second pipeline over the
-same input looks like, and runs. It draws no number, so it is no second bill.
+To read its own earlier tables does not exempt a pipeline: one that carries a balance forward bills twice like any other. `amount - credit > 0` and
+`amount - billed > 0` are the same filter, and differ in what is *written*, which `Balances` checks. Against a run that is no longer left out, one shared hash refuses:
+such a pipeline has said that it wants no row twice. Without numbers there is no series to go by. A shared table alone would refuse `trial-*` beside
+`live-*`, so the earlier run's path must also match the new key.
 
-Against a run that is no longer left out, "mostly the same rows" was too weak: Tuesday's files repeated a fifth of Monday's, under another
-variable, and that fifth was billed twice. Such a pipeline has said that it wants no row twice, so one shared hash refuses it. A scan's rows include
-the key that it leaves out by, so a match there is no chance. To refuse without any sample would stop the next night behind a path that moves with the month.
+## What cannot be decided
+
+In each row, the two inputs give Reckon the same bytes, SQL and variables.
+
+| First run, then second | It is the same night if | It is another if | Reckon |
+|---|---|---|---|
+| `(customer, amount)` for 200 customers, then with other amounts | These are orders, corrected | These are tonight's meter readings | Refuses once. Afterwards a correction passes, unless a variable names the night |
+| `(customer, day, amount)` for 3,000, joined to 300 unchanged rows, then with a new day and amounts | The large table is rates with `valid_from`, the small one events | The large one is usage, the small one contracts | The same |
+| `(id, amount, at)`, then with only `at` new | `at` is the time of the export | These are fixed fees, and `at` their day | The same |
+| `(id, at, amount)`, then with `at` and `amount` new | It was corrected and exported again | These are tonight's readings | Passes without a variable, or each next night of readings would be refused |
+| A largest source with several rows a key, then with all ids new, beside an unchanged source | These are rates under new row ids | It is a second batch of events | Passes |
+| The same files, with `run=1` and then `run=2` | The variable is a label | It is the month of a fixed fee | Passes |
+| No numbers; the only table renamed, and the SQL edited | It is the same pipeline | It is a second one over that input | Passes |
+| Sums by customer that 0.2.0 published, then other sums from new files | The night was corrected | It is the next night | Passes, unless the old key or the files' times tell |
+
+Nor can a sample of fixed size show that no single row of a night repeats. Only a pipeline's anti join can.
 
 ## A day that the data picks
 
@@ -81,52 +98,6 @@ the key that it leaves out by, so a match there is no chance. To refuse without 
 The rule needs no proof about the comparison: if all rows that pass have one day, runs with two days have numbered other rows. It needs every
 numbered row to have passed. Integers are left out, since `max(version)` picks the same night again, and so is the latest snapshot of a table
 that the events look up. A pipeline without such a `max` keeps its plan.
-
-## What was wrong at first
-
-- The next night was refused. Its events were compared with the last night's *customers*, by the one column that they share.
-  Columns are now compared only between sources with the same path or the same column names.
-- At 40 million events, a second pipeline was not refused. Every task had met the same shipments and reported the same 15
-  hashes, and columns with fewer than 16 were ignored as a status would be. The test is now on the estimated count of values.
-  No small test had shown it. A third pipeline shared no column at all, which brought back the fingerprints.
-- One growing folder, from which `current_date` picks the night, was refused every night. To treat the clock as a variable
-  would let `now() AS billed_at` bill twice after midnight. Instead, a run passes if SQL, variables or date differ *and* the
-  scans' filters pass no row in common.
-
-- A pipeline that leaves out what it billed could not replace its first run once a late run had had the same files.
-
-## When the largest source is a reference table
-
-New rates beside the same events look like new events beside the same customers. The join tells them apart: a reference table has
-each key once, keeps its keys, and the smaller source asks for at most half of them, or for some twice. The planner's sample cannot show that keys are
-unique, since a stretch of events can go through the customers in turn. So the pass over whole rows also samples the keys. A large table
-gets that pass only if it is likely to be one: the right side of a left join, or without a repeated key in the planner's sample. The
-settlement's events are neither. The limit of 64 million rows or 1 GiB bounds the cost of a wrong guess. The settlement's customers have up to
-three versions each, which look like a customer's few events. So up to four rows a key count only if the pipeline reads a variable, and the
-smaller source has at most half as many *rows* as there are keys. Repeats in the planner's sample are certain, and they suffice for a published table: if the input
-asks it for a key many times, the run is no roll-up.
-
-A large source that is rewritten and then read by other columns leaves only its count of rows. An equal count is refused.
-
-## When the samples cannot tell
-
-Two cases still billed twice on real processes: new rates in a table that is nearly one-to-one with the events or has 20 versions of each key, and
-100 of 400,000 rows in a rewritten file. Where both pipelines read a variable and it has one value, the run is not the next night, so
-the burden is reversed: it passes only if something shows other events.
-
-| Evidence that the largest source is the events | Verdict |
-|---|---|
-| Another count of rows | Two batches can have one count, and new rates can come with a new customer. Not built |
-| The side of a left join | Customers are also kept without events. Not built |
-| **A sampled column of ids or times has other values** | Built. Decimals and floats do not count. Alone it refuses a pipeline that reads only customer and weight |
-| **It repeats key and version more than its partner does** | Built, as `PossibleEvents`. The version is whatever the SQL orders, takes the greatest of, or compares across a join |
-
-At first a filter's columns counted as the version, and a second batch under `seen::DATE = day` was refused: key and time never repeat, and the scan
-gives no column that only its filter reads. Filters are now applied to the planner's sample instead, which also finds `WHERE latest`.
-
-A part is refused when fewer than three of its rows fall within the other's sample. That also refuses a tiny batch of other events, which `--again` lets through.
-Without a variable the same rule would refuse a quiet next night. Keeping all 2,048 hashes in the warehouse would only move the limit 16 times lower, since the tasks
-report no more, and would need a new format of the record. It was not built. The rule is in the ledger, and holds only for runs that were admitted with it, so older logs replay alike.
 
 ## A repeated key: hashes of what was read
 

@@ -10,11 +10,11 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
-import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.ReckonException;
+import reckon.plan.Zones;
 
 /** The ways to write a deadline. */
 final class Deadline {
@@ -22,12 +22,8 @@ final class Deadline {
 
     private Deadline() {}
 
-    /** In any case of letters, as DuckDB takes it. */
     static ZoneId zoneOf(String name) {
-        return Stream.of(TimeZone.getAvailableIDs())
-                .filter(name::equalsIgnoreCase)
-                .findFirst()
-                .map(id -> ZoneId.of(id, ZoneId.SHORT_IDS))
+        return Zones.find(name)
                 .orElseThrow(() -> new ReckonException(
                         ReckonException.Kind.USAGE, "the time zone '" + name + "' is unknown; Europe/Berlin is one"));
     }

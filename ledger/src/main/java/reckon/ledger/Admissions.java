@@ -1,6 +1,5 @@
 package reckon.ledger;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +24,8 @@ final class Admissions {
         if (earlier.isPresent()) {
             return attach(admit, earlier.get());
         }
-        Optional<Refused> refused = unlessReplaceable(admit.profile()).or(() -> twinAmong(book.runs(), admit));
+        Optional<Refused> refused =
+                unlessReplaceable(admit.key(), admit.profile()).or(() -> twinAmong(book.runs(), admit));
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -63,7 +63,8 @@ final class Admissions {
                 .takeWhile(other -> !(sameInput && other.id().equals(run.id())))
                 .filter(other -> !other.id().equals(run.id()))
                 .toList();
-        Optional<Refused> refused = unlessReplaceable(admit.profile()).or(() -> twinAmong(others, admit));
+        Optional<Refused> refused =
+                unlessReplaceable(admit.key(), admit.profile()).or(() -> twinAmong(others, admit));
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -90,40 +91,8 @@ final class Admissions {
         return new Reply.Done();
     }
 
-    /** Asked at admission and again at the commit, since two replacements can be under way at once. */
-    Optional<Refused> unlessReplaceable(RunProfile profile) {
-        String key = profile.replaces();
-        if (key == null) {
-            return Optional.empty();
-        }
-        List<Run> line = book.published().lineFrom(key);
-        if (book.published().isVoid(key)) {
-            String wayOn = book.published()
-                    .replacementOf(key)
-                    .or(() -> line.stream().findFirst().map(Run::key))
-                    .map("Give --replaces '%s'."::formatted)
-                    .orElse("Submit the night without --replaces.");
-            return Optional.of(new Refused(
-                    Reason.NO_SUCH_RUN, "Run '%s' is void, so it cannot be replaced. %s".formatted(key, wayOn)));
-        }
-        if (line.isEmpty()) {
-            return Optional.of(new Refused(
-                    Reason.NO_SUCH_RUN,
-                    "No run is published under key '%s', so there is nothing to replace.".formatted(key)));
-        }
-        RunProfile replaced = line.getFirst().profile();
-        if (replaced.recorded() && profile.recorded() && Collections.disjoint(replaced.tables(), profile.tables())) {
-            return Optional.of(new Refused(
-                    Reason.INVALID,
-                    "Run '%s' has the tables %s, and this pipeline writes none of them, so it cannot replace that run. Check the key."
-                            .formatted(key, replaced.tables())));
-        }
-        return book.published()
-                .replacementOf(key)
-                .map(other -> new Refused(
-                        Reason.ALREADY_REPLACED,
-                        "Run '%s' is already replaced by '%s'. To correct it once more, give --replaces '%s'."
-                                .formatted(key, other, other)));
+    Optional<Refused> unlessReplaceable(String key, RunProfile profile) {
+        return Replacements.unlessReplaceable(key, profile, book.published());
     }
 
     /** Asked at the commit, when the run's series and rows are known, and every run that numbered before it has ended. */
@@ -132,7 +101,7 @@ final class Admissions {
     }
 
     private Optional<Refused> twinAmong(List<Run> runs, Command.Admit admit) {
-        return Twins.atAdmission(admit, rivals(runs, admit.profile()));
+        return Twins.atAdmission(admit, rivals(runs, admit.profile()), book.published());
     }
 
     private List<Run> rivals(List<Run> runs, RunProfile profile) {

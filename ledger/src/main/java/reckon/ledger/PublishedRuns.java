@@ -53,6 +53,11 @@ public final class PublishedRuns {
         return Optional.ofNullable(replacements.get(key));
     }
 
+    /** The run itself, or else the latest of its replacements. */
+    public Run standingFor(Run run) {
+        return replacementOf(run.key()).map(byKey::get).map(this::standingFor).orElse(run);
+    }
+
     /** The run of a key that is being replaced, then the one which that replaced, and so on. */
     public List<Run> lineFrom(@Nullable String key) {
         return linksFrom(key).stream()

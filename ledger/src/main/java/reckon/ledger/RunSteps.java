@@ -102,7 +102,7 @@ final class RunSteps {
         if (refused != null) {
             return refused;
         }
-        Optional<Refused> overtaken = admissions.unlessReplaceable(run.profile());
+        Optional<Refused> overtaken = admissions.unlessReplaceable(run.key(), run.profile());
         if (overtaken.isPresent()) {
             return overtaken.get();
         }

@@ -1,24 +1,19 @@
 package reckon.ledger;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
-import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
 import reckon.plan.night.Night;
 
 /**
- * The rule that a night is billed once. A run is compared with its rivals: the runs that have not failed, oldest first,
- * without those that it replaces. The latest twin is the one named, since an older one may be replaced already.
+ * Keeps a key to one request, and a night to one key. A run is compared with its rivals: the runs that have not failed,
+ * oldest first, without those that it replaces.
  */
 final class Twins {
-    private static final String WAYS_ON =
-            " To correct that run, give --replaces '%s'. To bill the same rows a second time, give --again.";
-
     private Twins() {}
 
     /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */
@@ -26,7 +21,9 @@ final class Twins {
         Night night = admit.profile().night();
         Night first = run.profile().night();
         if (night == null || first == null) {
-            return run.digest().equals(admit.digest()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+            boolean same = run.digest().equals(admit.digest())
+                    || (night != null && run.digest().equals(night.formerDigest()));
+            return same ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
         }
         if (!night.timeZone().equals(first.timeZone())) {
             return Optional.of(new Refused(
@@ -36,19 +33,22 @@ final class Twins {
         return night.request().equals(first.request()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
     }
 
-    /** Refuses what is sure to be a second bill without running it. */
-    static Optional<Refused> atAdmission(Command.Admit admit, List<Run> rivals) {
+    /** Refuses what is sure to be a second bill without running it. Whether a replaced run counts takes the samples. */
+    static Optional<Refused> atAdmission(Command.Admit admit, List<Run> rivals, PublishedRuns published) {
         if (!admit.drawsNumbers() || admit.again() || takesUpReplacedRows(admit.profile())) {
             return Optional.empty();
         }
         return rivals.reversed().stream()
+                .filter(rival -> published.replacementOf(rival.key()).isEmpty())
                 .filter(rival -> isIdentical(admit.digest(), admit.profile().night(), rival))
                 .findFirst()
-                .map(twin -> new Refused(
-                        Reason.ALREADY_BILLED,
+                .map(twin -> billed(
                         "This night is already billed: the same SQL, variables and input draw numbers under key '%s'."
                                         .formatted(twin.key())
-                                + WAYS_ON.formatted(twin.key())));
+                                + (twin.state().isUndecided()
+                                        ? " That run has not ended yet; if it fails, submit again."
+                                        : "")
+                                + Twin.waysOn(twin.key())));
     }
 
     /** @param series those that the run is about to draw from */
@@ -57,82 +57,42 @@ final class Twins {
         if (night == null || night.mayOverlap()) {
             return Optional.empty();
         }
-        List<PublishedPath> leftOut =
-                night.leavesOut().stream().map(PublishedPath::new).toList();
-        boolean pickedSince = false;
-        for (Run rival : rivals.reversed()) {
-            Night earlier = rival.profile().night();
-            if (earlier == null && rival.digest().equals(night.formerDigest()) && !takesUpReplacedRows(run.profile())) {
-                return Optional.of(new Refused(
-                        Reason.ALREADY_BILLED,
-                        ("This night is already billed, as far as can be told: key '%s' drew from the same series, and"
-                                                + " its release kept no sample that would show this to be another night.")
-                                        .formatted(rival.key())
-                                + WAYS_ON.formatted(rival.key())
-                                + " If this is another night, give --again too; later nights will not need it."));
-            }
-            if (earlier == null || !rival.state().isCommitted()) {
-                continue;
-            }
-            if (leavesOut(leftOut, rival, published)) {
-                // An operator has had these rows billed anew, and from then on that run stands for them.
-                if (earlier.mayOverlap() && night.billsAgain(earlier)) {
-                    break;
-                }
-                continue;
-            }
-            Optional<String> deed = series.stream()
-                    .filter(name -> rival.result().drawn().containsKey(name))
-                    .findFirst()
-                    .map("drew from the series '%s'"::formatted)
-                    .or(() -> tableOfSamePipeline(run, rival).map("wrote the table %s"::formatted));
-            // A run that did not record its day was settled by the first one after it that did.
-            pickedSince |= deed.isPresent() && night.hasPicked() && earlier.hasPicked();
-            if (pickedSince && !earlier.hasPicked()) {
-                continue;
-            }
-            if (deed.isPresent() && (night.billsAgain(earlier) || rival.digest().equals(night.formerDigest()))) {
-                return Optional.of(new Refused(Reason.ALREADY_BILLED, explain(night, rival.key(), deed.get())));
-            }
-            Optional<String> doubt = deed.flatMap(_ -> night.doubtAbout(earlier));
-            if (doubt.isPresent()) {
-                return Optional.of(new Refused(
-                        Reason.ALREADY_BILLED,
-                        "This night is already billed, as far as can be told: key '%s' %s for the same variables, and %s."
-                                        .formatted(rival.key(), deed.orElseThrow(), doubt.get())
-                                + WAYS_ON.formatted(rival.key())
-                                + " If these are other events, give --again too, or let the pipeline read a variable"
-                                + " that names the batch."));
-            }
-        }
-        return Optional.empty();
+        List<Run> committed =
+                rivals.stream().filter(rival -> rival.state().isCommitted()).toList();
+        return new SecondBills(run, series, committed, published)
+                .twin()
+                .map(twin -> twin.explain(night))
+                .or(() -> formerTwin(run, night, committed, published))
+                .map(Twins::billed)
+                .or(() -> Replacements.unlessSameNight(run, night, published))
+                .or(() -> Replacements.unlessNothingIsLost(run, night, published));
+    }
+
+    /** The leader has compared it with the runs of stored format 1, which kept no samples. */
+    private static Optional<String> formerTwin(Run run, Night night, List<Run> rivals, PublishedRuns published) {
+        return rivals.reversed().stream()
+                .filter(rival ->
+                        rival.profile().night() == null && rival.digest().equals(night.formerDigest()))
+                .filter(_ -> !takesUpReplacedRows(run.profile()))
+                .findFirst()
+                .map(
+                        twin ->
+                                ("This night is already billed, as far as can be told: key '%s' drew from the same series, and"
+                                                        + " its release kept no sample that would show this to be another night.")
+                                                .formatted(twin.key())
+                                        + Twin.waysOn(
+                                                published.standingFor(twin).key())
+                                        + " If this is another night, give --again this once; later nights will not need that.");
+    }
+
+    private static Refused billed(String message) {
+        return new Refused(Reason.ALREADY_BILLED, message);
     }
 
     /** It has rows to bill even if a later run had the very same files, since that one left out the replaced run's. */
     private static boolean takesUpReplacedRows(RunProfile profile) {
         Night night = profile.night();
         return profile.replaces() != null && night != null && !night.leavesOut().isEmpty();
-    }
-
-    /** What a replaced run billed no longer counts, and a retired one's rows were given up with {@code --forget}. */
-    private static boolean leavesOut(List<PublishedPath> paths, Run rival, PublishedRuns published) {
-        return paths.stream()
-                .anyMatch(path -> published.wouldShow(rival, path)
-                        || published.replacementOf(rival.key()).isPresent());
-    }
-
-    /** Without a series, a pipeline is known by a table or its SQL, and by the keys among which it looks for its earlier runs. */
-    private static Optional<String> tableOfSamePipeline(Run run, Run rival) {
-        Night earlier = Objects.requireNonNull(rival.profile().night());
-        boolean sameSql = earlier.selectsAs(Objects.requireNonNull(run.profile().night()));
-        boolean looksForIt = earlier.leavesOut().stream()
-                .map(PublishedPath::new)
-                .anyMatch(path -> path.matchesKey(run.key()) && path.matchesKey(rival.key()));
-        return rival.profile().tables().stream()
-                .filter(table -> !run.drawsNumbers()
-                        && looksForIt
-                        && (sameSql || run.profile().tables().contains(table)))
-                .findFirst();
     }
 
     private static boolean isIdentical(String digest, @Nullable Night night, Run rival) {
@@ -145,22 +105,5 @@ final class Twins {
         // Two nights without a row look alike, and neither is a second bill.
         return night.identity().equals(earlier.identity())
                 && (!night.leavesOut().isEmpty() || !billedNothing);
-    }
-
-    private static String explain(Night night, String key, String deed) {
-        String start = "This night is already billed: key '%s' %s, for the same variables and ".formatted(key, deed);
-        if (!night.covers().isEmpty()) {
-            return start + "the same published runs." + WAYS_ON.formatted(key);
-        }
-        String source = night.sources().getFirst().name();
-        if (!night.leavesOut().isEmpty()) {
-            return "Rows of %s are already billed: key '%s' %s.".formatted(source, key, deed)
-                    + " This pipeline leaves out only published/" + String.join(", published/", night.leavesOut())
-                    + ", where that run is not. Widen the path, or list the table's former name too."
-                    + WAYS_ON.formatted(key);
-        }
-        return start + "mostly the same rows of " + source + "." + WAYS_ON.formatted(key)
-                + " If this is another night, because those rows are a reference table or hold many nights, let the"
-                + " pipeline read a variable that names the night, as in getvariable('day') with --set day=...";
     }
 }

@@ -222,15 +222,10 @@ final class Decisions implements AutoCloseable {
                 .toList();
         InputVersions input = versions.apply(active.plan().request());
         String twin = new FormerTables(active, night, files, work.inputRows()).among(rivals, replaced);
-        if (twin.isEmpty() && night.formerDigest().isEmpty()) {
-            twin = input.unequalTwin(
-                    active,
-                    night,
-                    rivals.stream().filter(run -> !replaced.contains(run)).toList());
-        }
         return input.keep(
                 active,
                 withPickedDay(twin.isEmpty() ? night : night.billedAs(twin), reports),
+                rivals.stream().filter(run -> !replaced.contains(run)).toList(),
                 reports,
                 early,
                 sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
+import reckon.input.FirstFingerprints;
 import reckon.input.InputFiles;
 import reckon.ledger.Run;
 import reckon.plan.Json;
@@ -49,6 +50,16 @@ final class FormerDigests {
         return digest(request.sql(), request.variables(), encode(files));
     }
 
+    /** The same, with the fingerprints that release 0.1.0 took. It blocks. */
+    String ofFirstRelease() {
+        SortedMap<String, PinnedFile> pinned = new TreeMap<>();
+        billing.stages().sources().stream()
+                .filter(source -> !source.spec().published())
+                .flatMap(source -> FirstFingerprints.of(request.input(), source).stream())
+                .forEach(file -> pinned.putIfAbsent(file.path(), file));
+        return digest(request, pinned.values());
+    }
+
     /** The digest of the run that billed this night, or empty. */
     String among(List<Run> runs) {
         // A roll-up that takes in a later run has other rows.
@@ -60,7 +71,7 @@ final class FormerDigests {
             return "";
         }
         Set<String> digests = former.stream().map(Run::digest).collect(Collectors.toSet());
-        Stream<String> tried = Stream.of(digest(request, files));
+        Stream<String> tried = Stream.of(digest(request, files), ofFirstRelease());
         return Stream.concat(tried, billing.leavesOutBilled() ? Stream.empty() : earlierForms(former))
                 .filter(digests::contains)
                 .findFirst()

@@ -2,11 +2,13 @@ package reckon.coordinator;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +20,9 @@ import reckon.input.SharedRows.Likeness;
 import reckon.ledger.Run;
 import reckon.plan.Json;
 import reckon.plan.PublishedPath;
+import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.Billed;
 import reckon.plan.night.Night;
 import reckon.sql.Wording;
 import reckon.warehouse.Warehouse;
@@ -40,7 +44,7 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
      * @param rivals the runs that drew from one of its series, the latest first
      */
     String among(List<Run> rivals, List<Run> replaced) {
-        if (night.mayOverlap() || !night.covers().isEmpty() || night.sources().isEmpty()) {
+        if (night.mayOverlap() || night.sources().isEmpty()) {
             return "";
         }
         List<Run> former = rivals.stream()
@@ -60,20 +64,37 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
         try (SharedRows rows = new SharedRows(
                 !night.variables().isEmpty(), Wording.readsClock(request().sql()))) {
             return former.stream()
-                    .filter(run -> switch (warehouse
+                    .filter(run -> warehouse
                             .find(run.key())
-                            .map(found -> likenessTo(run, found.files(), rows))
-                            .orElse(Likeness.OTHER_AMOUNTS)) {
-                        case OTHER -> false;
-                        case OTHER_AMOUNTS -> doubts && (isNamedBy(run) || correctsInputOf(run));
-                        case UNRELATED -> doubts && (isNamedBy(run) || (hasAsManyRowsAs(run) && hadSomeInput(run)));
-                        case ALIKE -> doubts || isNamedBy(run);
-                        case SAME_EVENTS -> true;
-                    })
+                            .filter(_ -> run.retention() == Retention.KEPT)
+                            .map(found -> isBilledBy(run, likenessTo(run, found.files(), rows), doubts))
+                            .orElseGet(() -> mayBeBilledByRetired(run, rivals, doubts)))
                     .map(Run::digest)
                     .findFirst()
                     .orElse("");
         }
+    }
+
+    private boolean isBilledBy(Run run, Likeness tables, boolean doubts) {
+        return switch (tables) {
+            case OTHER -> false;
+            case OTHER_AMOUNTS -> isNamedBy(run) || (doubts && correctsInputOf(run));
+            case UNRELATED -> isNamedBy(run) || (doubts && hasAsManyRowsAs(run) && hadSomeInput(run));
+            case ALIKE -> doubts || isNamedBy(run);
+            case SAME_EVENTS -> true;
+        };
+    }
+
+    /** Only its key and its count of rows are left. A pipeline that leaves out its bills has given it up with --forget. */
+    private boolean mayBeBilledByRetired(Run run, List<Run> rivals, boolean doubts) {
+        if (isNamedBy(run)) {
+            return true;
+        }
+        boolean usualCount =
+                rivals.stream().anyMatch(other -> other.profile().night() != null && hasAsManyRowsAs(other));
+        return night.leavesOut().isEmpty()
+                && !keyHas(run, FormerTables::withAnyDigits)
+                && (doubts || (hasAsManyRowsAs(run) && !usualCount));
     }
 
     /** Only the largest table counts, since a smaller one may list the same held events night after night. */
@@ -106,6 +127,9 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
     private boolean correctsInputOf(Run run) {
         int added = Planning.inputFiles(active.plan().stages().sources())
                 - figuresOf(run).inputFiles();
+        if (night.sources().getFirst().isPublished()) {
+            return hasAsManyRowsAs(run);
+        }
         if (night.sources().stream().flatMap(billed -> areOlder(billed, run)).allMatch(older -> older)) {
             return added < 0 || (hasAsManyRowsAs(run) && night.variables().isEmpty());
         }
@@ -114,19 +138,36 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
 
     /** Whether its key has the value of every variable that is read, as in {@code night-2027-01-04}. */
     private boolean isNamedBy(Run run) {
-        return !night.variables().isEmpty()
-                && Wording.variablesRead(request().sql(), request().variables()).values().stream()
-                        .allMatch(value -> Pattern.compile("(?<!\\p{Alnum})" + Pattern.quote(value) + "(?!\\p{Alnum})")
+        return keyHas(run, Pattern::quote);
+    }
+
+    private boolean keyHas(Run run, UnaryOperator<String> patternOfValue) {
+        Collection<String> values =
+                Wording.variablesRead(request().sql(), request().variables()).values();
+        return !values.isEmpty()
+                && values.stream()
+                        .allMatch(value -> Pattern.compile(
+                                        "(?<!\\p{Alnum})" + patternOfValue.apply(value) + "(?!\\p{Alnum})")
                                 .matcher(run.key())
                                 .find());
+    }
+
+    /** A key that has another day in the same form names another night. */
+    private static String withAnyDigits(String value) {
+        return Stream.of(value.split("\\d+", -1)).map(Pattern::quote).collect(Collectors.joining("\\d+"));
     }
 
     private boolean hadSomeInput(Run run) {
         return areOlder(night.sources().getFirst(), run).anyMatch(older -> older);
     }
 
-    private Stream<Boolean> areOlder(Night.Billed billed, Run run) {
-        return InputFiles.writtenMillis(active.plan().stages().sources().get(billed.source())).values().stream()
+    private Stream<Boolean> areOlder(Billed billed, Run run) {
+        return billed.merged().stream()
+                .flatMap(index ->
+                        InputFiles.writtenMillis(
+                                active.plan().stages().sources().get(index))
+                                .values()
+                                .stream())
                 .map(millis -> millis != 0 && millis <= run.admittedAtMillis());
     }
 

@@ -20,15 +20,19 @@ import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 record InputVersions(Records records, InputFiles input) {
-    private static final int MOST_UNEQUAL_RUNS = 16;
-
     /**
      * Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned.
      *
+     * @param rivals the runs that drew from its series, the latest first
      * @param isRefused whether the ledger will refuse that night, whose record would then be left behind
      */
     Night keep(
-            ActiveRun active, Night night, List<TaskReport> reports, EarlyRecords ahead, Predicate<Night> isRefused) {
+            ActiveRun active,
+            Night night,
+            List<Run> rivals,
+            List<TaskReport> reports,
+            EarlyRecords ahead,
+            Predicate<Night> isRefused) {
         List<Source> sources = active.plan().stages().sources();
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
         if (pinned.isEmpty()) {
@@ -43,35 +47,18 @@ record InputVersions(Records records, InputFiles input) {
         new Delivery(input, active.plan().request().expect()).requireFinished(sources);
 
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
-        Night sampled = night.read(scans, name);
+        Night read = night.read(scans, name);
+        Night sampled = read.repeating(new RepeatedFiles(records, sources).of(read, rivals));
         if (!isRefused.test(sampled)) {
             records.add(name, bytes);
         }
         return sampled;
     }
 
-    /**
-     * The digest of a far larger or smaller run, if the smaller one's files are mostly the other's under whatever names.
-     *
-     * @param rivals the latest first
-     */
-    String unequalTwin(ActiveRun active, Night night, List<Run> rivals) {
-        int compared = 0;
-        for (Run rival : rivals) {
-            Night earlier = rival.profile().night();
-            Optional<Night.Unequal> sliver = Optional.ofNullable(earlier).flatMap(night::outOfProportionTo);
-            if (earlier == null || sliver.isEmpty() || compared++ >= MOST_UNEQUAL_RUNS) {
-                continue;
-            }
-            Source source = active.plan().stages().sources().get(sliver.get().source());
-            if (records.parse(earlier.input(), InputStream::readAllBytes)
-                    .filter(bytes -> 2 * InputRecord.decode(bytes).rowsOf(source)
-                            > sliver.get().fewerRows())
-                    .isPresent()) {
-                return rival.digest();
-            }
-        }
-        return "";
+    /** False if the warehouse has lost it. */
+    boolean hasRecordOf(Run run) {
+        Night night = run.profile().night();
+        return night == null || night.input().isEmpty() || records.exists(night.input());
     }
 
     /** A run that is made again keeps its record. If that was lost with its files, they must be as they were pinned. */

@@ -7,11 +7,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.input.InputFiles;
+import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
+import reckon.ledger.Replacements;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
 import reckon.plan.Source;
+import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.night.Night;
 import reckon.s3.S3Address;
 
@@ -20,21 +23,51 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
     Night nightOf(Submission submission) {
-        List<Run> committed = services.majority().read(view -> view.published().all());
+        PublishedRuns published = services.majority().read(LedgerView::published);
+        List<Run> committed = published.all();
+        Optional<Run> repeated = committed.stream()
+                .filter(run -> run.key().equals(submission.key()))
+                .findFirst();
+        FormerDigests former = new FormerDigests(submission.request(), billing);
+        requireTablesOfFormer(submission, published);
         // The ledger does not look for twins of a key that it has.
-        if (!billing.drawsNumbers()
-                || committed.stream().anyMatch(run -> run.key().equals(submission.key()))) {
-            return billing.night(submission.time(), UnaryOperator.identity(), "");
+        if (!billing.drawsNumbers() || repeated.isPresent()) {
+            return billing.night(
+                    submission.time(),
+                    UnaryOperator.identity(),
+                    repeated.filter(run -> run.profile().night() == null)
+                            .map(_ -> former.ofFirstRelease())
+                            .orElse(""));
         }
-        List<Run> replaced =
-                new PublishedRuns(committed).lineFrom(submission.request().replaces());
+        List<Run> replaced = published.lineFrom(submission.request().replaces());
         List<Run> rivals =
                 committed.stream().filter(run -> !replaced.contains(run)).toList();
         // A run that may bill again can share the identity of others: a later one is compared with the files of each.
         return billing.night(
                 submission.time(),
-                identity -> submission.request().again() ? identity : distinguish(identity, committed),
-                new FormerDigests(submission.request(), billing).among(rivals));
+                identity -> submission.request().again() ? identity : distinguish(identity, rivals),
+                former.among(rivals));
+    }
+
+    /** The ledger does not know the tables of a run of stored format 1, but its manifest does. */
+    private void requireTablesOfFormer(Submission submission, PublishedRuns published) {
+        published.lineFrom(submission.request().replaces()).stream()
+                .limit(1)
+                .filter(run -> !run.profile().recorded()
+                        && published.replacementOf(run.key()).isEmpty())
+                .flatMap(run -> services.warehouse().find(run.key()).stream())
+                .filter(found -> !found.files().isEmpty())
+                .flatMap(found -> Replacements.unlessTablesFit(
+                        found.receipt().key(),
+                        found.files().stream().map(OutputFile::table).distinct().toList(),
+                        submission.profileOf(
+                                billing.stages(), billing.night(submission.time(), UnaryOperator.identity(), "")),
+                        published)
+                        .stream())
+                .findFirst()
+                .ifPresent(refused -> {
+                    throw Majority.asMistake(refused);
+                });
     }
 
     /**
@@ -88,8 +121,8 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .toList();
         boolean differs = !alike.isEmpty()
                 && alike.stream()
-                        .allMatch(run ->
-                                versions.changedSince(run, billing.files()).isPresent());
+                        .allMatch(run -> versions.hasRecordOf(run)
+                                && versions.changedSince(run, billing.files()).isPresent());
         return differs ? distinguish(Billing.hashOf(identity + alike.getFirst().id()), committed) : identity;
     }
 

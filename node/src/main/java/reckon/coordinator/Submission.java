@@ -58,7 +58,7 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
                 published.seenBy(profile));
     }
 
-    private RunProfile profileOf(StagePlan plan, Night night) {
+    RunProfile profileOf(StagePlan plan, Night night) {
         List<String> tables = plan.tables().stream()
                 .map(StagePlan.Table::name)
                 .filter(name -> !name.equals(PickedDay.TABLE))

@@ -29,7 +29,11 @@ final class Fingerprint {
 
     /** All of a small file, since one corrected rate can leave its footer as it was, and the footer of a large one. */
     static Fingerprint ofParquet(OpenFile file, byte[] footer) {
-        return file.size() <= WHOLE_BYTES ? ofWhole(file) : new Fingerprint().add(footer);
+        return file.size() <= WHOLE_BYTES ? ofWhole(file) : ofFooter(footer);
+    }
+
+    static Fingerprint ofFooter(byte[] footer) {
+        return new Fingerprint().add(footer);
     }
 
     private static Fingerprint ofWhole(OpenFile file) {

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.columns.RowFilter;
@@ -14,17 +16,24 @@ import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
+import reckon.plan.Lists;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
 
 /** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
 final class OpenSplit implements FileRows {
+    private static final int AGAIN_ROWS = 4_096;
+
     private final List<Column> columns;
     private final Queries queries;
     private final Pin pin;
     private final HashedFile file;
-    private final Function<List<StoredColumn>, FileRows> everyRow;
-    private final FileRows stored;
+    private final Selection selection;
+    /** The scan's stored columns, and more after them. */
+    private final Function<List<StoredColumn>, FileRows> storedWith;
+
+    private final int storedColumns;
+    private FileRows stored;
     private final int[] storedIndexes;
     private final @Nullable String[] constantSql;
     private final @Nullable Vector[] constants;
@@ -32,6 +41,7 @@ final class OpenSplit implements FileRows {
     /** Closes the file if it fails. */
     OpenSplit(SplitQueue.Opened opened, Split split, Selection selection, Workspace workspace, Queries queries) {
         this.columns = selection.columns();
+        this.selection = selection;
         this.queries = queries;
         pin = opened.pin();
         file = opened.file();
@@ -45,8 +55,9 @@ final class OpenSplit implements FileRows {
                             ? bounds.apply(storedIndexes[column])
                             : Optional.of(constant(column, 2)));
             Pieces pieces = opened.pieces();
-            everyRow = all -> pieces.rows(split, all, _ -> true, workspace, queries);
-            stored = pieces.rows(split, wanted, test, workspace, queries);
+            storedColumns = wanted.size();
+            storedWith = more -> pieces.rows(split, Lists.join(wanted, more), test, workspace, queries);
+            stored = storedWith.apply(List.of());
         } catch (RuntimeException e) {
             file.close();
             throw e;
@@ -106,7 +117,7 @@ final class OpenSplit implements FileRows {
         return Vectors.repeat(constant, 0, count);
     }
 
-    /** Goes over the split again. Of its folder keys, those that the scan reads count. */
+    /** Goes over the passing rows again. Of its folder keys, those that the scan reads count. */
     void sampleWholeRows(WholeRows into) {
         List<Vector> keys = IntStream.range(0, columns.size())
                 .boxed()
@@ -116,7 +127,26 @@ final class OpenSplit implements FileRows {
                 .map(column -> constant(column, 1))
                 .toList();
         if (pin.file().rows() > 0) {
-            into.sample(pin, keys, everyRow);
+            into.sample(pin, keys, this::readAgain);
+        }
+    }
+
+    private void readAgain(List<StoredColumn> more, Consumer<Batch> take) {
+        FileRows first = stored;
+        try (FileRows again = storedWith.apply(more)) {
+            stored = again;
+            for (int count = advance(AGAIN_ROWS); count > 0; count = advance(AGAIN_ROWS)) {
+                int[] rows = selection.passingRows(this, count);
+                if (rows.length > 0) {
+                    take.accept(new Batch(
+                            rows.length,
+                            IntStream.range(storedColumns, storedColumns + more.size())
+                                    .mapToObj(column -> again.read(column, rows, rows.length))
+                                    .toList()));
+                }
+            }
+        } finally {
+            stored = first;
         }
     }
 

@@ -1,13 +1,13 @@
 package reckon.input;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -22,7 +22,6 @@ import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Split;
-import reckon.plan.Type;
 import reckon.plan.night.RowSample;
 import reckon.plan.night.Sketch;
 
@@ -34,7 +33,8 @@ public final class RowSampler {
 
     private static final String KEY = "sample.key.";
 
-    private static final int SINGLE_COLUMNS = 4;
+    private static final int SCANNED_IDS = 4;
+    private static final int STORED_IDS = 32;
     /** A task reports so many times its share of a sketch, so that thousands of them send the leader little. */
     private static final int SPARE = 3;
 
@@ -42,45 +42,66 @@ public final class RowSampler {
 
     private static final long STRETCH_ROWS = 1 << 15;
     private static final int NAME_DIGITS = 12;
-    private static final Set<Type.Kind> INTEGERS =
-            EnumSet.of(Type.Kind.TINYINT, Type.Kind.SMALLINT, Type.Kind.INTEGER, Type.Kind.BIGINT);
 
     /** How much of a source's rows is sampled. */
     public enum Depth {
         /** What the scans give. */
         SCANNED,
-        /** Also every stored column of every row, which takes a second pass over each split. */
+        /** Also every stored column of those rows, which takes a second pass over each split. */
         WHOLE
     }
 
+    private record Columns(List<Integer> indexes, SmallestHashes hashes) {}
+
     private final List<Column> columns;
-    private final List<Integer> sampled;
-    private final SmallestHashes scanned;
-    private final SortedMap<Integer, SmallestHashes> single = new TreeMap<>();
+    private final int hashes;
+    private final SortedMap<String, Columns> scanned = new TreeMap<>();
+    private final List<Integer> single;
+    private final SortedMap<String, SmallestHashes> values = new TreeMap<>();
+    private final Set<Source.PinnedFile> files = new LinkedHashSet<>();
     private final @Nullable WholeRows whole;
+    private long passedRows;
 
     private RowSampler(Source source, List<Split> splits, List<Column> columns, Depth depth) {
         this.columns = columns;
+        hashes = (int)
+                Math.min(RowSample.ROW_HASHES, LEAST_HASHES + RowSample.ROW_HASHES * SPARE * shareOf(source, splits));
         Pins pins = new Pins(source);
-        sampled = IntStream.range(0, columns.size())
+        List<Integer> sampled = IntStream.range(0, columns.size())
                 .boxed()
                 .filter(index -> !pins.isFilename(columns.get(index).name()))
                 .sorted(Comparator.comparing(this::nameOf))
                 .toList();
-        double share = shareOf(source, splits);
-        scanned = sketchOf(RowSample.ROW_HASHES, share);
+        sampleTogether("", sampled);
+        List<Integer> timeless = sampled.stream()
+                .filter(index -> !SampledColumns.isTime(columns.get(index).type()))
+                .toList();
+        if (depth == Depth.WHOLE && !timeless.equals(sampled)) {
+            sampleTogether(RowSample.TIMELESS, timeless);
+        }
+        List<Source.Field> read = Lists.map(sampled, index -> {
+            Column column = columns.get(index);
+            return new Source.Field(column.name(), column.type(), source.storedBytes(column.name()));
+        });
+        single = Lists.map(SampledColumns.among(read, SCANNED_IDS), field -> sampled.get(read.indexOf(field)));
         whole = depth == Depth.WHOLE
                 ? new WholeRows(
-                        sketchOf(RowSample.ROW_HASHES, share),
-                        sketchOf(RowSample.ROW_HASHES, share),
-                        name -> source.dialect().containsKey(KEY + Layout.keyOf(name)))
+                        new SmallestHashes(hashes),
+                        new SmallestHashes(hashes),
+                        name -> source.dialect().containsKey(KEY + Layout.keyOf(name)),
+                        SampledColumns.among(source.fields(), STORED_IDS).stream()
+                                .collect(toMap(
+                                        field -> Layout.keyOf(field.name()), Source.Field::type, (first, _) -> first)),
+                        this::valuesOf)
                 : null;
-        // The columns that take the most room tell the most about a row.
-        sampled.stream()
-                .sorted(Comparator.comparingLong(
-                        index -> -source.storedBytes(columns.get(index).name())))
-                .limit(SINGLE_COLUMNS)
-                .forEach(index -> single.put(index, sketchOf(RowSample.COLUMN_HASHES, share)));
+    }
+
+    private void sampleTogether(String prefix, List<Integer> indexes) {
+        if (!indexes.isEmpty()) {
+            scanned.put(
+                    prefix + shortHash(indexes.stream().map(this::nameOf).collect(joining(","))),
+                    new Columns(indexes, new SmallestHashes(hashes)));
+        }
     }
 
     /**
@@ -111,10 +132,58 @@ public final class RowSampler {
                 .collect(joining(",")));
     }
 
-    /** Stretches of rows, each known by its file's size and fingerprint. It needs no scan, and ignores names. */
-    public static Sketch filesOf(Source source) {
-        SmallestHashes smallest = new SmallestHashes(RowSample.COLUMN_HASHES);
-        for (Source.PinnedFile file : source.files()) {
+    /** The names of the columns that its files store. */
+    public static List<String> namesOf(Source source) {
+        Pin first = new Pins(source).get(0);
+        return source.fields().stream()
+                .map(field -> Layout.keyOf(field.name()))
+                .filter(name -> !first.folderKeys().containsKey(name))
+                .toList();
+    }
+
+    static Optional<RowSampler> ifAsked(Source source, List<Split> splits, List<Column> columns) {
+        return Optional.ofNullable(source.dialect().get(DEPTH))
+                .map(depth -> new RowSampler(source, splits, columns, Depth.valueOf(depth)));
+    }
+
+    /** @param batch passing rows of that file */
+    void add(Source.PinnedFile file, Batch batch) {
+        files.add(file);
+        passedRows += batch.rows();
+        List<Vector> vectors = new ArrayList<>(batch.vectors());
+        single.forEach(
+                index -> vectors.set(index, valuesOf(nameOf(index)).addValues(batch.vector(index), batch.rows())));
+        scanned.values()
+                .forEach(some ->
+                        some.hashes.add(Hashes.ofRows(new Batch(batch.rows(), Lists.map(some.indexes, vectors::get)))));
+    }
+
+    /** Where whole rows go, if they are asked for. */
+    Optional<WholeRows> whole() {
+        return Optional.ofNullable(whole);
+    }
+
+    /**
+     * @param inputRows those that the scan met, passing or not
+     * @param finished false for a scan under a limit, which stops in the middle of a split
+     */
+    RowSample sample(long inputRows, boolean finished) {
+        SortedMap<String, Sketch> together = new TreeMap<>();
+        scanned.forEach((name, some) -> together.put(name, some.hashes.sketch()));
+        SortedMap<String, Sketch> apart = new TreeMap<>();
+        values.forEach((name, column) -> apart.put(name, column.sketch()));
+        return new RowSample(
+                whole == null ? null : finished ? whole.rows() : Sketch.UNKNOWN,
+                together,
+                apart,
+                whole == null ? null : whole.keysIfAny(),
+                new RowSample.Passed(passedRows, finished && passedRows == inputRows, stretches()));
+    }
+
+    /** Stretches of rows, each known by its file's size and fingerprint, whatever its name. */
+    private Sketch stretches() {
+        SmallestHashes smallest = new SmallestHashes(hashes);
+        for (Source.PinnedFile file : files) {
             long first = Hashes.mix(file.bytes() + ((long) file.fingerprint().hashCode() << Integer.SIZE));
             long[] stretches = new long[(int) Math.ceilDiv(file.rows(), STRETCH_ROWS)];
             Arrays.setAll(stretches, stretch -> Hashes.mix(first + stretch));
@@ -123,51 +192,17 @@ public final class RowSampler {
         return smallest.sketch();
     }
 
-    static Optional<RowSampler> ifAsked(Source source, List<Split> splits, List<Column> columns) {
-        return Optional.ofNullable(source.dialect().get(DEPTH))
-                .map(depth -> new RowSampler(source, splits, columns, Depth.valueOf(depth)));
+    private SmallestHashes valuesOf(String name) {
+        return values.computeIfAbsent(name, _ -> new SmallestHashes(hashes));
     }
 
-    void add(Batch batch) {
-        List<Vector> vectors = new ArrayList<>(batch.vectors());
-        single.forEach((index, values) -> {
-            vectors.set(index, Hashes.summary(batch.vector(index), batch.rows()));
-            values.add(Hashes.ofRows(new Batch(batch.rows(), List.of(vectors.get(index)))));
-        });
-        scanned.add(Hashes.ofRows(new Batch(batch.rows(), Lists.map(sampled, vectors::get))));
-    }
-
-    /** Where whole rows go, if they are asked for. */
-    Optional<WholeRows> whole() {
-        return Optional.ofNullable(whole);
-    }
-
-    RowSample sample() {
-        SortedMap<String, Sketch> values = new TreeMap<>();
-        single.forEach((index, hashes) -> values.put(nameOf(index), hashes.sketch()));
-        String all = shortHash(sampled.stream().map(this::nameOf).collect(joining(",")));
-        return new RowSample(
-                whole == null ? null : whole.rows().sketch(),
-                new TreeMap<>(sampled.isEmpty() ? Map.of() : Map.of(all, scanned.sketch())),
-                values,
-                whole == null ? null : whole.keysIfAny());
-    }
-
-    /** Integers hash alike whatever their width. */
     private String nameOf(int index) {
-        Column column = columns.get(index);
-        return Layout.keyOf(column.name())
-                + (INTEGERS.contains(column.type().kind())
-                        ? ""
-                        : " " + column.type().sql());
+        return SampledColumns.nameOf(
+                columns.get(index).name(), columns.get(index).type());
     }
 
     private static String shortHash(String text) {
         return DigestUtils.sha256Hex(text).substring(0, NAME_DIGITS);
-    }
-
-    private static SmallestHashes sketchOf(int size, double share) {
-        return new SmallestHashes((int) Math.min(size, LEAST_HASHES + size * SPARE * share));
     }
 
     private static double shareOf(Source source, List<Split> splits) {

@@ -96,7 +96,8 @@ public final class Scanner implements BatchStream {
         return new Scanned(
                 index,
                 Stream.concat(reads.stream(), unfinished).toList(),
-                sampler.map(RowSampler::sample).orElse(RowSample.NONE));
+                sampler.map(taken -> taken.sample(inputRows(), !splits.hasMore()))
+                        .orElse(RowSample.NONE));
     }
 
     @Override
@@ -124,7 +125,7 @@ public final class Scanner implements BatchStream {
             if (rows == 0) {
                 finish(split);
             } else if (batch != null && sampler.isPresent()) {
-                sampler.get().add(batch);
+                sampler.get().add(source.files().get(splits.split().file()), batch);
             }
         } finally {
             // If the file was rewritten under us, that is the cause of any other failure.

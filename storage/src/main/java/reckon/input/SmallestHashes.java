@@ -1,6 +1,10 @@
 package reckon.input;
 
 import java.util.Arrays;
+import java.util.List;
+import reckon.columns.Batch;
+import reckon.columns.Hashes;
+import reckon.columns.Vector;
 import reckon.plan.night.Sketch;
 
 /** Collects a {@link Sketch}. Once it is full, nearly every hash costs one comparison. */
@@ -13,6 +17,8 @@ final class SmallestHashes {
 
     private int count;
     private long limit = Long.MAX_VALUE;
+    private long lowest = Long.MAX_VALUE;
+    private long highest = Long.MIN_VALUE;
 
     SmallestHashes(int size) {
         smallest = new long[size + 1];
@@ -20,12 +26,34 @@ final class SmallestHashes {
     }
 
     void add(long[] hashes) {
-        for (long signed : hashes) {
-            long hash = signed >>> 1;
-            if (hash <= limit && recent[(int) hash & (RECENT - 1)] != hash) {
-                recent[(int) hash & (RECENT - 1)] = hash;
-                insert(hash);
+        for (long hash : hashes) {
+            add(hash);
+        }
+    }
+
+    /** The values of a column other than NULL. Returns a column that hashes alike, and at less cost. */
+    Vector addValues(Vector values, int rows) {
+        Vector summary = Hashes.summary(values, rows);
+        long[] hashes = Hashes.ofRows(new Batch(rows, List.of(summary)));
+        long[] numbers = values instanceof Vector.Longs longs ? longs.values() : null;
+        boolean[] nulls = values.nulls();
+        for (int row = 0; row < rows; row++) {
+            if (nulls == null || !nulls[row]) {
+                add(hashes[row]);
+                if (numbers != null) {
+                    lowest = Math.min(lowest, numbers[row]);
+                    highest = Math.max(highest, numbers[row]);
+                }
             }
+        }
+        return summary;
+    }
+
+    private void add(long signed) {
+        long hash = signed >>> 1;
+        if (hash <= limit && recent[(int) hash & (RECENT - 1)] != hash) {
+            recent[(int) hash & (RECENT - 1)] = hash;
+            insert(hash);
         }
     }
 
@@ -35,8 +63,15 @@ final class SmallestHashes {
         limit = Sketch.UNKNOWN.limit();
     }
 
+    boolean isGivenUp() {
+        return limit == Sketch.UNKNOWN.limit();
+    }
+
     Sketch sketch() {
-        return new Sketch(limit, Arrays.stream(smallest, 0, count).boxed().toList());
+        return new Sketch(
+                limit,
+                Arrays.stream(smallest, 0, count).boxed().toList(),
+                lowest > highest || isGivenUp() ? null : new Sketch.Range(lowest, highest));
     }
 
     private void insert(long hash) {

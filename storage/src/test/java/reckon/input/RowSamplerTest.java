@@ -43,7 +43,12 @@ class RowSamplerTest {
         assertThat(csv.whole()).isEqualTo(only(6109183820666320528L));
         assertThat(parquet.scanned()).isEqualTo(Map.of("747b7f020894", only(2299628750005381230L)));
         assertThat(parquet.columns())
-                .isEqualTo(Map.of("id", only(8588233148637595014L), "note VARCHAR", only(307821382297686826L)));
+                .containsEntry("id", new Sketch(Long.MAX_VALUE, List.of(8588233148637595014L), new Sketch.Range(7, 7)))
+                .containsEntry("note VARCHAR", only(307821382297686826L));
+        // Unread, they are hashed as if they had been read.
+        assertThat(sample(input.pin("a.csv"), "amount").columns())
+                .containsEntry("id", parquet.columns().get("id"))
+                .containsEntry("note VARCHAR", parquet.columns().get("note VARCHAR"));
         assertThat(csv.scanned()).isEqualTo(parquet.scanned());
     }
 

@@ -46,13 +46,14 @@ class WeekTest {
             lateEvents(cluster);
             aLateDepot(cluster);
             aWrongNight(cluster);
+            aWrongNightOfTwoKeys(cluster);
 
             runNextBlock(cluster);
-            assertThat(table(cluster, "month-2027-01", "statements")).containsExactly("ann,3,100.00", "bob,3,180.00");
+            assertThat(table(cluster, "month-2027-01", "statements")).containsExactly("ann,3,101.00", "bob,3,181.00");
 
             retention(cluster);
             assertThat(blocks).isEmpty();
-            assertThat(cluster.status().path("series")).hasToString("{\"CRN\":2,\"INV\":9}");
+            assertThat(cluster.status().path("series")).hasToString("{\"CRN\":4,\"INV\":11}");
         }
     }
 
@@ -67,7 +68,7 @@ class WeekTest {
     }
 
     private void aLateDepot(RunningCluster cluster) throws IOException {
-        upload("2027-01-06/north.csv", "3,ann,2027-01-04,30.00", "5,ann,2027-01-06,60.00");
+        upload("2027-01-06/north.csv", "3,ann,2027-01-04,30.00", "05,ann,2027-01-06,60.00");
         runNextBlock(cluster);
         upload("2027-01-06/south.csv", "6,bob,2027-01-06,70.00");
         runNextBlock(cluster);
@@ -87,12 +88,22 @@ class WeekTest {
         assertThat(table(cluster, "night-2027-01-06-b", "invoices")).containsExactly("8,ann,30.00");
     }
 
+    private void aWrongNightOfTwoKeys(RunningCluster cluster) throws IOException {
+        upload("2027-01-06/north.csv", "3,ann,2027-01-04,30.00", "5,ann,2027-01-06,61.00");
+        upload("2027-01-06/south.csv", "6,bob,2027-01-06,71.00");
+        runNextBlock(cluster);
+        assertThat(table(cluster, "night-2027-01-06-c", "differing"))
+                .containsExactly("6,71.00,70.00,night-2027-01-06-late");
+        assertThat(table(cluster, "night-2027-01-06-late-b", "invoices")).containsExactly("10,bob,71.00");
+        assertThat(table(cluster, "night-2027-01-06-late-b", "differing")).isEmpty();
+    }
+
     private void retention(RunningCluster cluster) throws IOException {
         upload("2027-03-08/north.csv", "1,ann,2027-01-04,10.00");
         upload("2027-03-08/south.csv", "7,bob,2027-03-08,80.00");
         runNextBlock(cluster);
         assertThat(cluster.warehouse().resolve("night-2027-01-04/invoices")).doesNotExist();
-        assertThat(table(cluster, "night-2027-03-08", "invoices")).containsExactly("9,bob,80.00");
+        assertThat(table(cluster, "night-2027-03-08", "invoices")).containsExactly("11,bob,80.00");
         assertThat(table(cluster, "night-2027-03-08", "too_old")).containsExactly("1,ann,2027-01-04,10.00");
     }
 

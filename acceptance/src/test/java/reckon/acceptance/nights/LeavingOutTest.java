@@ -123,6 +123,42 @@ class LeavingOutTest {
         office.assertBilled(sql);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM 'events/*.parquet' UNION ALL SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)",
+                "SELECT id FROM 'events/*.parquet' e LEFT JOIN $billed b USING (id) WHERE coalesce(b.id, 0) + weight IS NOT NULL",
+                "SELECT id FROM 'events/*.parquet' e LEFT JOIN $billed b USING (id) WHERE b.id IS NULL OR weight > 0",
+                "SELECT id FROM 'events/*.parquet' ANTI JOIN (FROM $billed WHERE id < 5) USING (id)",
+                "SELECT id FROM 'events/*.parquet', (SELECT count(*) FROM 'events/*.parquet' ANTI JOIN $billed USING (id))"
+            })
+    void andOneWithAWayToItsNumbersThatLeavesNothingOut(String rows) {
+        office.publish("first", numbered(rows));
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(numbered(rows));
+    }
+
+    @Test
+    void andOneThatLeavesOutOnlyWhatItHeldBack() {
+        String sql = "CREATE TABLE held AS SELECT id FROM 'events/*.parquet' WHERE id < 5;"
+                + numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)")
+                        .replace("/billed/", "/held/");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void aFilterOnAnotherPipelinesCustomersLeavesNothingOut() {
+        String sql = numbered("""
+                SELECT id, getvariable('day') AS day FROM 'events/*.parquet'
+                JOIN 'published/$own-master/customers/*.parquet' USING (customer) WHERE entity <> 'E1'""");
+        office.publish("master", "CREATE TABLE customers AS FROM 'customers.parquet';");
+        office.publish("first", sql, "variables", Map.of("day", "monday"));
+        office.deliver(1590);
+        office.publish("second", sql, "variables", Map.of("day", "tuesday"));
+    }
+
     @Test
     void soIsOneThatAddsABalanceAndTestsTheSum() {
         String sql = numbered(

@@ -23,6 +23,7 @@ import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
+import reckon.client.Client;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import reckon.plan.ReckonException;
@@ -94,6 +95,16 @@ final class Office {
         }
     }
 
+    /** CSV files in a folder for each value of a column, which they do not store. */
+    void writeParts(String folder, String query, String column) throws IOException {
+        Path root = Files.createDirectories(input.resolve(folder));
+        RunningCluster.rows("COPY (%s) TO %s (FORMAT csv, PARTITION_BY %s, OVERWRITE_OR_IGNORE)"
+                .formatted(query, Sql.literal(root.toString()), column));
+        for (var file : FileUtils.listFiles(root.toFile(), null, true)) {
+            Files.setLastModifiedTime(file.toPath(), FileTime.from(Instant.now().minusSeconds(60)));
+        }
+    }
+
     void remove(String path) throws IOException {
         FileUtils.forceDelete(input.resolve(path).toFile());
     }
@@ -133,6 +144,11 @@ final class Office {
     void assertBilled(String sql, Object... fields) {
         assertThat(refusal("second", sql, fields))
                 .contains("already billed", "--replaces '" + key("first") + "'", "--again");
+    }
+
+    void retire(String name) {
+        var _ = cluster.client(Duration.ofMinutes(1))
+                .post(Client.runPath(key(name)) + "/retire", Map.of("forget", true));
     }
 
     /** Runs it through the command. */

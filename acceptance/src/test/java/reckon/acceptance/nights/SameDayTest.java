@@ -64,9 +64,11 @@ class SameDayTest {
         office.remove("events");
         office.write("events/part.parquet", events(7000, 7100));
         office.assertBilled(BILLING, MONDAY);
+        // Its ids are among the night's, and too few to be sampled.
+        office.write("events/part.parquet", events(9000, 9003));
+        assertThat(office.refusal("second", BILLING, MONDAY)).contains("as far as can be told", "--again");
         office.write("events/part.parquet", events(400_000, 400_100));
-        assertThat(office.refusal("second", BILLING, MONDAY)).contains("too few", "--again");
-        office.publish("second", BILLING, TUESDAY);
+        office.publish("second", BILLING, MONDAY);
     }
 
     @Test

@@ -201,7 +201,7 @@ class SameNightTest {
     @Test
     void theNextNightRunsWithTheSameCustomersAndAFifthOfLastNightsEvents() {
         office.publish("first", BILLING);
-        office.deliver(1600);
+        office.deliver(1590);
         office.publish("second", BILLING);
     }
 
@@ -301,16 +301,15 @@ class SameNightTest {
     }
 
     @Test
-    void whereTheCustomersAreTheLargestSourceTheRefusalSaysHowToTellNightsApart() {
+    void whereTheCustomersAreTheLargestSourceTheEventsThatLookThemUpTellNightsApart() {
         office.writeCustomers(5000, "1.5");
         office.publish("first", BILLING);
+        office.assertBilled(BILLING + "-- again");
         office.deliver(2000);
         office.writeCustomers(5000, "1.5");
-        assertThat(office.refusal("second", BILLING))
-                .contains("customers.parquet", "reference table", "getvariable('day')");
-        // On a busy night the events are the largest, and tell.
-        office.write("events/busy.parquet", events(4000, 10_000));
         office.publish("second", BILLING);
+        office.write("events/busy.parquet", events(4000, 10_000));
+        assertThat(office.refusal("third", BILLING)).contains("--replaces '" + office.key("second") + "'");
     }
 
     @ParameterizedTest

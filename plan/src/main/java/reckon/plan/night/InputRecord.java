@@ -1,11 +1,9 @@
 package reckon.plan.night;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -61,17 +59,6 @@ public record InputRecord(String root, List<File> files) {
                 .flatMap(source -> source.files().stream())
                 .forEach(file -> files.putIfAbsent(file.path(), file));
         return files;
-    }
-
-    /** How many of its rows are in files with the size and fingerprint of one of these. */
-    public long rowsOf(Source source) {
-        Set<String> known = files.stream()
-                .map(file -> file.bytes() + " " + file.fingerprint())
-                .collect(toSet());
-        return source.files().stream()
-                .filter(file -> known.contains(file.bytes() + " " + file.fingerprint()))
-                .mapToLong(Source.PinnedFile::rows)
-                .sum();
     }
 
     public byte[] encode() {

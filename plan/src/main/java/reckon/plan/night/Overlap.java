@@ -1,19 +1,20 @@
 package reckon.plan.night;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What two sketches show of the share of the smaller set that is in the larger. The more the sets differ in size, the
- * fewer members of the smaller can be compared.
+ * fewer members of the smaller can be compared. With too few it is neither most nor little.
  *
  * @param exact whether the sketches are the whole sets
  */
 record Overlap(int shared, int compared, boolean exact) {
-    static final Overlap NONE = new Overlap(0, 0, true);
+    static final Overlap UNKNOWN = new Overlap(0, 0, false);
 
     private static final int LEAST_EVIDENCE = 3;
-    private static final int AMPLE_EVIDENCE = 12;
 
-    Overlap plus(Overlap other) {
-        return new Overlap(shared + other.shared, compared + other.compared, exact && other.exact);
+    static Overlap of(@Nullable Sketch one, @Nullable Sketch other) {
+        return one == null || other == null ? UNKNOWN : one.overlap(other);
     }
 
     boolean isSome() {
@@ -25,14 +26,14 @@ record Overlap(int shared, int compared, boolean exact) {
     }
 
     boolean isLittle() {
-        return 2 * shared <= compared && (exact || compared >= LEAST_EVIDENCE);
+        return 2 * shared <= compared && compared >= (exact ? 1 : LEAST_EVIDENCE);
     }
 
     boolean isNothing() {
-        return shared == 0 && compared > 0 && isLittle();
+        return shared == 0 && isLittle();
     }
 
-    boolean isAmple() {
-        return exact || compared >= AMPLE_EVIDENCE;
+    boolean isKnown() {
+        return isMost() || isLittle();
     }
 }

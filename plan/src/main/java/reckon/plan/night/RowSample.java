@@ -1,186 +1,177 @@
 package reckon.plan.night;
 
-import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.summingLong;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Samples of one source's rows, or of those that one task met. It is a stored format.
+ * Samples of the rows of one source that pass its scans' filters, or of those that one task met. A sample that is
+ * missing says nothing. It is a stored format.
  *
- * @param whole of the rows with every column that their files store; only for some sources
+ * @param whole of the rows with every column that their files store; only for some sources. Up to release 0.4.0 it has the
+ *     rows that did not pass, too.
  * @param scanned of the rows as a scan gave them, by a hash of the names and types of its columns
- * @param columns of the values of a few of those columns, by name and type
+ * @param columns of the values of single columns, by name and type
  * @param keys of the values by which a smaller source looks up its rows; only beside whole rows
+ * @param passed null up to release 0.4.0
  */
 public record RowSample(
         @Nullable Sketch whole,
         SortedMap<String, Sketch> scanned,
         SortedMap<String, Sketch> columns,
-        @Nullable Sketch keys) {
-    public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>(), null);
+        @Nullable Sketch keys,
+        @Nullable Passed passed) {
+    public static final RowSample NONE = new RowSample(null, new TreeMap<>(), new TreeMap<>(), null, null);
 
     /** A run is judged with so many, to find the rows of an earlier one that had a few thousandths of them. */
     public static final int ROW_HASHES = 2_048;
     /** The ledger keeps so many of those for good. */
     public static final int KEPT_HASHES = 128;
+    /** Starts the name of a sample of scanned rows without their times. */
+    public static final String TIMELESS = "timeless ";
 
-    public static final int COLUMN_HASHES = 64;
+    /** Random values with so few repeats share under 40% with the next night's by chance. */
+    private static final double NEARLY_ALL = 0.8;
+    /** An order has a few lines, and a shipment a few events. */
+    private static final int MOST_ROWS_PER_ID = 8;
 
-    /** A reference table that keeps its history has up to four versions of each key. */
-    public static final double LEAST_KEYS_PER_VERSION = 0.25;
+    private static final int MOST_IDS = 6;
+    private static final int KEPT_TIMES = 16;
 
-    /** A column with fewer values, such as a status, is the same every night. */
-    private static final int LEAST_VALUES = 16;
-    /** Between the keys for each row of a reference table, 1, and the most that events have beside one, 0.5. */
-    private static final double LEAST_KEYS_PER_ROW = 0.75;
+    private static final Pattern AMOUNT = Pattern.compile(" (DECIMAL\\(\\d+, ?[1-9]\\d*\\)|DOUBLE|FLOAT)$");
+    private static final Pattern TIME = Pattern.compile(" (DATE|TIMESTAMP[A-Z_ ]*)$");
 
-    /** An id or a time has a value for every few rows. */
-    private static final int ROWS_PER_ID = 8;
-
-    private static final Pattern AMOUNT = Pattern.compile("\\b(DECIMAL\\(.*\\)|DOUBLE|FLOAT)$");
-
-    /** Whether the text ends with a type that a rate could have, and an id would not. */
-    public static boolean isAmount(String type) {
-        return AMOUNT.matcher(type).find();
-    }
+    /**
+     * @param all whether no filter dropped a row
+     * @param files stretches of the files that had such rows, each known by its file's size and fingerprint
+     */
+    public record Passed(long rows, boolean all, Sketch files) {}
 
     static RowSample union(List<RowSample> samples) {
+        List<RowSample> taken =
+                samples.stream().filter(sample -> sample.passed != null).toList();
+        if (taken.isEmpty()) {
+            return NONE;
+        }
+        // Scans for other columns meet the same rows.
+        Map<Object, Long> rows = taken.stream()
+                .collect(groupingBy(
+                        sample -> sample.scanned.keySet(),
+                        summingLong(sample -> Objects.requireNonNull(sample.passed).rows)));
+        List<Passed> passed = taken.stream()
+                .map(sample -> Objects.requireNonNull(sample.passed))
+                .toList();
         return new RowSample(
-                unionOf(samples, RowSample::whole),
-                unionByName(samples, RowSample::scanned, ROW_HASHES),
-                unionByName(samples, RowSample::columns, COLUMN_HASHES),
-                unionOf(samples, RowSample::keys));
+                unionOf(taken.stream().map(RowSample::whole)),
+                unionByName(taken, RowSample::scanned),
+                unionByName(taken, RowSample::columns),
+                unionOf(taken.stream().map(RowSample::keys)),
+                new Passed(
+                        rows.values().stream().reduce(0L, Math::max),
+                        passed.stream().allMatch(Passed::all),
+                        Sketch.union(passed.stream().map(Passed::files).toList(), ROW_HASHES)));
     }
 
-    RowSample kept() {
-        SortedMap<String, Sketch> cut = new TreeMap<>(scanned);
-        cut.replaceAll((_, sketch) -> sketch.cutTo(KEPT_HASHES));
+    /** Of the single columns, only the ids and the times. */
+    RowSample kept(int hashes) {
+        SortedMap<String, Sketch> rows = new TreeMap<>(scanned);
+        rows.replaceAll((_, sketch) -> sketch.cutTo(hashes));
+        SortedMap<String, Sketch> values = new TreeMap<>();
+        ids().forEach(name -> values.put(name, column(name).cutTo(hashes)));
+        times().forEach(name -> values.put(name, column(name).cutTo(KEPT_TIMES)));
         return new RowSample(
                 whole == null ? null : whole.cutTo(KEPT_HASHES),
-                cut,
-                columns,
-                keys == null ? null : keys.cutTo(KEPT_HASHES));
+                rows,
+                passed == null ? columns : values,
+                keys == null ? null : keys.cutTo(hashes),
+                passed == null ? null : new Passed(passed.rows, passed.all, passed.files.cutTo(hashes)));
     }
 
-    /**
-     * Whether it has one row for each key, and mostly the other's keys, whatever their rows say.
-     *
-     * @param askingRows if it has twice as many keys as this, each may have several versions
-     */
-    boolean listsTheKeysOf(RowSample other, double askingRows) {
-        return whole != null
-                && keys != null
-                && other.keys != null
-                && keys.estimate()
-                        >= (keys.estimate() >= 2 * askingRows ? LEAST_KEYS_PER_VERSION : LEAST_KEYS_PER_ROW)
-                                * whole.estimate()
-                && keys.overlap(other.keys).isMost();
+    /** The columns with the most values, other than amounts and times, if they have one for every few rows. */
+    List<String> ids() {
+        List<String> names = columns.keySet().stream()
+                .filter(name ->
+                        !AMOUNT.matcher(name).find() && !TIME.matcher(name).find())
+                .toList();
+        double most =
+                names.stream().mapToDouble(name -> column(name).estimate()).reduce(1, Math::max);
+        double least = Math.max(NEARLY_ALL * most, rows() / MOST_ROWS_PER_ID);
+        return names.stream()
+                .filter(name -> column(name).estimate() >= least)
+                .limit(MOST_IDS)
+                .toList();
     }
 
-    /** Whether a column of ids or times has mostly other values, which new rates would not bring. */
-    boolean hasOtherIdsThan(RowSample other) {
-        double rows =
-                scanned.values().stream().mapToDouble(Sketch::estimate).max().orElse(0);
-        SortedMap<String, Sketch> ids = new TreeMap<>(columns);
-        ids.entrySet()
-                .removeIf(column -> isAmount(column.getKey())
-                        || ROWS_PER_ID * column.getValue().estimate() < rows);
-        return overlaps(ids, other.columns, LEAST_VALUES).stream().anyMatch(Overlap::isLittle);
+    boolean lacksARowOf(RowSample one, RowSample two) {
+        boolean inBoth = one.whole == null
+                || two.whole == null
+                || one.whole.overlap(two.whole).isSome();
+        return inBoth
+                && one.ids().stream()
+                        .filter(id -> one.isUniqueIn(one.column(id)))
+                        .anyMatch(id -> one.column(id).sharesBeyond(two.column(id), column(id)));
     }
 
-    /** Whether enough rows can be compared to show that most are not the other's. */
-    boolean showsOtherRowsThan(RowSample other) {
-        Overlap rows = overlap(other);
-        return (rows.compared() > 0 && rows.isLittle())
-                || !sharesWhatIsRead(other).orElse(true);
+    List<String> times() {
+        return columns.keySet().stream()
+                .filter(name -> TIME.matcher(name).find() && !column(name).isEmpty())
+                .toList();
     }
 
-    /** Whether the samples have nothing by which the two could be told apart. */
-    boolean isUnrelatedTo(RowSample other) {
-        return (whole == null || other.whole == null)
-                && Collections.disjoint(scanned.keySet(), other.scanned.keySet())
-                && overlaps(columns, other.columns, LEAST_VALUES).isEmpty();
+    Sketch column(String name) {
+        return columns.getOrDefault(name, Sketch.UNKNOWN);
     }
 
-    /** Whether most whole rows are shared. Empty unless both have them. */
-    Optional<Boolean> sharesWholeRows(RowSample other) {
-        return whole == null || other.whole == null
-                ? Optional.empty()
-                : Optional.of(whole.overlap(other.whole).isMost());
+    /** Whether nearly every row has a value of its own in one of this sample's sketches. */
+    boolean isUniqueIn(@Nullable Sketch values) {
+        return values != null && !values.hashes().isEmpty() && values.estimate() >= NEARLY_ALL * rows();
     }
 
-    /**
-     * By rows if both were scanned for the same columns. If not, or if one's filters passed so few rows that little can be
-     * compared, the single columns that both have count too. Empty if that does not tell either.
-     */
-    Optional<Boolean> sharesWhatIsRead(RowSample other) {
-        List<Overlap> evidence = new ArrayList<>(overlaps(scanned, other.scanned, 1));
-        if (evidence.isEmpty() || !evidence.stream().allMatch(Overlap::isAmple)) {
-            evidence.addAll(overlaps(columns, other.columns, LEAST_VALUES));
+    boolean isEmpty() {
+        return passed != null && passed.rows == 0;
+    }
+
+    boolean isFiltered() {
+        return passed == null || !passed.all;
+    }
+
+    /** About how many different ones. */
+    private double rows() {
+        if (whole != null) {
+            return whole.estimate();
         }
-        if (evidence.stream().anyMatch(Overlap::isLittle)) {
-            return Optional.of(false);
-        }
-        return Optional.of(true)
-                .filter(_ ->
-                        evidence.stream().reduce(Overlap.NONE, Overlap::plus).isMost());
+        return passed != null
+                ? passed.rows
+                : scanned.values().stream().mapToDouble(Sketch::estimate).reduce(0, Math::max);
     }
 
-    /** Of whole rows if both have them, or else of the rows that the same scans gave. */
-    Overlap overlap(RowSample other) {
-        return whole != null && other.whole != null
-                ? whole.overlap(other.whole)
-                : overlaps(scanned, other.scanned, 1).stream().reduce(Overlap.NONE, Overlap::plus);
-    }
-
-    /** Whether the same scans were made of both, and their filters let no row through twice. */
-    boolean selectsOtherRows(RowSample other) {
-        return !scanned.isEmpty()
-                && scanned.keySet().equals(other.scanned.keySet())
-                && overlaps(scanned, other.scanned, 0).stream().allMatch(Overlap::isNothing);
-    }
-
-    /** For a source that is not the largest: only the best of what it has, to keep the ledger small. */
-    RowSample brief() {
-        return whole == null ? this : new RowSample(whole, NONE.scanned, NONE.columns, null);
-    }
-
-    private static List<Overlap> overlaps(Map<String, Sketch> own, Map<String, Sketch> others, int leastValues) {
-        List<Overlap> overlaps = new ArrayList<>();
-        own.forEach((name, sketch) -> {
-            Sketch other = others.get(name);
-            if (other != null && Math.min(sketch.estimate(), other.estimate()) >= leastValues) {
-                overlaps.add(sketch.overlap(other));
-            }
-        });
-        return overlaps;
-    }
-
-    private static @Nullable Sketch unionOf(List<RowSample> samples, Function<RowSample, @Nullable Sketch> part) {
-        List<Sketch> parts = samples.stream().map(part).filter(Objects::nonNull).toList();
+    private static @Nullable Sketch unionOf(Stream<@Nullable Sketch> sketches) {
+        List<Sketch> parts = sketches.filter(Objects::nonNull).toList();
         return parts.isEmpty() || parts.contains(Sketch.UNKNOWN) ? null : Sketch.union(parts, ROW_HASHES);
     }
 
     private static SortedMap<String, Sketch> unionByName(
-            List<RowSample> samples, Function<RowSample, Map<String, Sketch>> part, int size) {
-        return samples.stream()
-                .flatMap(sample -> part.apply(sample).entrySet().stream())
-                .collect(groupingBy(
-                        Map.Entry::getKey,
-                        TreeMap::new,
-                        mapping(Map.Entry::getValue, collectingAndThen(toList(), parts -> Sketch.union(parts, size)))));
+            List<RowSample> samples, Function<RowSample, Map<String, Sketch>> part) {
+        Map<String, List<Sketch>> parts = new TreeMap<>();
+        samples.forEach(sample -> part.apply(sample)
+                .forEach((name, sketch) ->
+                        parts.computeIfAbsent(name, _ -> new ArrayList<>()).add(sketch)));
+        SortedMap<String, Sketch> unions = new TreeMap<>();
+        parts.forEach((name, sketches) -> {
+            if (!sketches.contains(Sketch.UNKNOWN)) {
+                unions.put(name, Sketch.union(sketches, ROW_HASHES));
+            }
+        });
+        return unions;
     }
 }

@@ -1,9 +1,11 @@
 package reckon.plan.night;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The smallest hashes of a set. Two sets that share a member either both sample it or both do not, however they are
@@ -11,10 +13,24 @@ import java.util.TreeSet;
  *
  * @param limit every hash of the set up to this one is in the sample
  * @param hashes ascending, distinct and not negative
+ * @param range of a set of numbers or times. It tells sets apart whose sizes differ too much for their hashes to.
  */
-public record Sketch(long limit, List<Long> hashes) {
+public record Sketch(
+        long limit,
+        List<Long> hashes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Range range) {
     /** Of a set that could not be read. So is any union with it. */
     public static final Sketch UNKNOWN = new Sketch(-1, List.of());
+
+    public record Range(long lowest, long highest) {
+        public Range with(Range other) {
+            return new Range(Math.min(lowest, other.lowest), Math.max(highest, other.highest));
+        }
+    }
+
+    public Sketch(long limit, List<Long> hashes) {
+        this(limit, hashes, null);
+    }
 
     /** The sketch of all the sets together, with at most so many hashes. */
     static Sketch union(List<Sketch> sketches, int size) {
@@ -29,11 +45,19 @@ public record Sketch(long limit, List<Long> hashes) {
                 }
             }
         }
-        return new Sketch(limit, List.copyOf(smallest));
+        boolean ranged = sketches.stream().allMatch(sketch -> sketch.range != null || sketch.isEmpty());
+        Range range = sketches.stream()
+                .map(Sketch::range)
+                .filter(part -> ranged && part != null)
+                .reduce(Range::with)
+                .orElse(null);
+        return new Sketch(limit, List.copyOf(smallest), range);
     }
 
     Sketch cutTo(int size) {
-        return hashes.size() <= size ? this : new Sketch(hashes.get(size - 1), List.copyOf(hashes.subList(0, size)));
+        return hashes.size() <= size
+                ? this
+                : new Sketch(hashes.get(size - 1), List.copyOf(hashes.subList(0, size)), range);
     }
 
     /** About how many members the set has. */
@@ -41,7 +65,22 @@ public record Sketch(long limit, List<Long> hashes) {
         return hashes.size() * (Long.MAX_VALUE / (double) limit);
     }
 
+    /** Whether the set has no member. */
+    boolean isEmpty() {
+        return hashes.isEmpty() && limit == Long.MAX_VALUE;
+    }
+
+    /** Whether nothing shows that one set goes on beyond the other. */
+    boolean endsAs(Sketch other) {
+        return range == null || other.range == null || range.highest == other.range.highest;
+    }
+
     Overlap overlap(Sketch other) {
+        if (range != null
+                && other.range != null
+                && (range.highest < other.range.lowest || other.range.highest < range.lowest)) {
+            return new Overlap(0, 1, true);
+        }
         long common = Math.min(limit, other.limit);
         Set<Long> own = Set.copyOf(upTo(common));
         List<Long> others = other.upTo(common);
@@ -49,6 +88,13 @@ public record Sketch(long limit, List<Long> hashes) {
                 (int) others.stream().filter(own::contains).count(),
                 Math.min(own.size(), others.size()),
                 common == Long.MAX_VALUE);
+    }
+
+    /** Whether a member of both this set and the other is surely not in the third. */
+    boolean sharesBeyond(Sketch other, Sketch third) {
+        Set<Long> others = Set.copyOf(other.hashes);
+        Set<Long> thirds = Set.copyOf(third.hashes);
+        return upTo(third.limit).stream().anyMatch(hash -> others.contains(hash) && !thirds.contains(hash));
     }
 
     private List<Long> upTo(long highest) {

@@ -11,8 +11,8 @@ class RowSampleTest {
     /** If every task meets the same values, all report the same few hashes. */
     @Test
     void aColumnOfManyValuesCountsHoweverFewOfItsHashesWereReported() {
-        assertThat(column(8, 1_000_000).sharesWhatIsRead(column(64, 1_000_000))).contains(true);
-        assertThat(column(8, 10).sharesWhatIsRead(column(8, 10))).isEmpty();
+        assertThat(column(8, 1_000_000).ids()).containsExactly("id");
+        assertThat(column(8, 10).ids()).isEmpty();
     }
 
     private static RowSample column(int hashes, long values) {
@@ -23,6 +23,11 @@ class RowSampleTest {
                         .map(hash -> hash * gap)
                         .boxed()
                         .toList());
-        return new RowSample(null, new TreeMap<>(), new TreeMap<>(Map.of("id", sketch)), null);
+        return new RowSample(
+                null,
+                new TreeMap<>(),
+                new TreeMap<>(Map.of("id", sketch)),
+                null,
+                new RowSample.Passed(1_000_000, true, Sketch.UNKNOWN));
     }
 }

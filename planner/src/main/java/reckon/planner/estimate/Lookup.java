@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
-import reckon.plan.night.RowSample;
 import reckon.planner.Statistics;
 
 /**
@@ -21,6 +20,9 @@ import reckon.planner.Statistics;
  * @param likely whether the kind of join or the sample suggests that the larger is a reference table
  */
 public record Lookup(int by, List<String> keys, boolean likely) {
+    /** A reference table that keeps its history has up to four versions of each key. */
+    private static final double LEAST_KEYS_PER_VERSION = 0.25;
+
     public static Optional<Lookup> into(int source, Pipeline pipeline, Statistics statistics) {
         return joinsInto(source, pipeline)
                 .filter(sides -> sides.isManyToOne(statistics)
@@ -32,12 +34,7 @@ public record Lookup(int by, List<String> keys, boolean likely) {
                 .map(sides -> new Lookup(
                         sides.by(),
                         sides.asked.stream().map(key -> key.column().name()).toList(),
-                        keysPerRow(sides.asked, statistics) >= (sides.outer ? RowSample.LEAST_KEYS_PER_VERSION : 1)));
-    }
-
-    /** Whether another source asks it for the same key many times, and its own sample has no key twice. */
-    public static boolean servesManyRows(int source, Pipeline pipeline, Statistics statistics) {
-        return joinsInto(source, pipeline).anyMatch(sides -> sides.isManyToOne(statistics));
+                        keysPerRow(sides.asked, statistics) >= (sides.outer ? LEAST_KEYS_PER_VERSION : 1)));
     }
 
     /** Whether another source's rows are kept without a match in it, or have its keys more often than its own do. */

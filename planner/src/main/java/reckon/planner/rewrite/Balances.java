@@ -15,7 +15,7 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 
 /**
- * Tells {@code amount > credit} from {@code amount > billed}, where both are numbers of a pipeline's earlier tables. Such
+ * Tells {@code amount > credit} from {@code amount > billed}, where both are values of a pipeline's earlier tables. Such
  * a test leaves out what is billed only if the pipeline publishes that very amount, or the difference, in the column
  * that it reads back. Then a second run finds nothing more to bill. Any other number is a balance.
  */
@@ -23,14 +23,9 @@ final class Balances {
     /** Those that give one of their arguments, or nearly. */
     private static final Set<String> WRAPPERS = Set.of("coalesce", "greatest", "round", "abs");
 
-    private static final Set<Expr.Comparison> ORDERS = Set.of(
-            Expr.Comparison.LESS,
-            Expr.Comparison.LESS_OR_EQUAL,
-            Expr.Comparison.GREATER,
-            Expr.Comparison.GREATER_OR_EQUAL);
-
     private final Map<Column, Expr> definitions = new HashMap<>();
     private final Set<Column> counts = new HashSet<>();
+    private final Set<Column> totals = new HashSet<>();
     private final List<Column> published;
 
     Balances(List<Pipeline.Step> steps) {
@@ -41,23 +36,46 @@ final class Balances {
                 .toList();
     }
 
-    /** @param isEarlier of the values that come from earlier tables */
-    boolean areTestedBy(Expr.Compare test, Predicate<Expr> isEarlier) {
-        if (!test.left().type().isExact() && !test.left().type().isFloatingPoint()) {
-            return false;
-        }
+    /**
+     * Whether only rows pass that were not billed, or not with this value.
+     *
+     * @param isEarlier of the values that come from earlier tables
+     */
+    boolean showsUnbilled(Expr.Compare test, Predicate<Expr> isEarlier) {
         List<Expr> sides = variablesAmong(List.of(test.left(), test.right()));
-        List<Expr> difference = sides.size() == 1 ? operandsOfDifference(coreOf(sides.getFirst())) : List.of();
-        if (difference.isEmpty() && !ORDERS.contains(test.comparison())) {
+        boolean equal = test.comparison() == Expr.Comparison.EQUAL || test.comparison() == Expr.Comparison.NOT_DISTINCT;
+        if (sides.size() == 1 && coreOf(sides.getFirst()) instanceof Expr.Ref ref && counts.contains(ref.column())) {
+            Expr other = sides.getFirst().equals(test.left()) ? test.right() : test.left();
+            return equal && isZero(other) && isEarlier.test(sides.getFirst());
+        }
+        List<Expr> compared = sides.size() == 1 ? operandsOfDifference(coreOf(sides.getFirst())) : sides;
+        List<Expr> earlier = compared.stream().filter(isEarlier).toList();
+        List<Expr> tonight = compared.stream().filter(isEarlier.negate()).toList();
+        if (equal || earlier.size() != 1 || tonight.size() != 1) {
             return false;
         }
-        sides = difference.isEmpty() ? sides : difference;
-        List<Expr> tonight = sides.stream().filter(isEarlier.negate()).toList();
-        return sides.stream()
-                .filter(isEarlier)
-                .anyMatch(earlier -> tonight.isEmpty()
-                        ? !(coreOf(earlier) instanceof Expr.Ref ref && counts.contains(ref.column()))
-                        : !isPublishedAs(tonight.getFirst(), earlier));
+        boolean tonightIsLeft = sides.size() == 1
+                ? sides.getFirst().equals(test.left()) == compared.getFirst().equals(tonight.getFirst())
+                : test.left().equals(tonight.getFirst());
+        boolean beyond = test.comparison() == (tonightIsLeft ? Expr.Comparison.GREATER : Expr.Comparison.LESS)
+                || test.comparison() == Expr.Comparison.NOT_EQUAL
+                || test.comparison() == Expr.Comparison.DISTINCT;
+        return beyond && isPublishedAs(tonight.getFirst(), earlier.getFirst());
+    }
+
+    /** Whether it is an aggregate without a default. */
+    boolean isTotal(Column column) {
+        Expr value = column.ref();
+        while (value instanceof Expr.Ref ref && !totals.contains(ref.column())) {
+            value = definitions.get(ref.column());
+        }
+        return value instanceof Expr.Ref;
+    }
+
+    private static boolean isZero(Expr value) {
+        return value instanceof Expr.Cast cast
+                ? isZero(cast.input())
+                : value instanceof Expr.Literal literal && "0".equals(literal.text());
     }
 
     private boolean isPublishedAs(Expr tonight, Expr earlier) {
@@ -126,6 +144,7 @@ final class Balances {
     }
 
     private void define(AggregateCall call) {
+        totals.add(call.result());
         if (call.function().startsWith("count")) {
             counts.add(call.result());
         } else if (!call.arguments().isEmpty()) {

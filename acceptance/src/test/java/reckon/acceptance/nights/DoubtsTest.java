@@ -1,0 +1,183 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.BILLING;
+import static reckon.acceptance.nights.Office.events;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nights that are alike in part: which are refused, and that each way on works and is needed once. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class DoubtsTest {
+    private static final String SUMS = """
+            CREATE TABLE invoices AS SELECT next_number('$own', row_number() OVER (ORDER BY customer)) AS number, customer,
+                sum(amount) AS total FROM read_csv('orders/**/*.csv', types = {amount: 'DECIMAL(12,2)'}) GROUP BY customer;""";
+    private static final String DAILY = SUMS.replace("AS total", "AS total, getvariable('day')::DATE AS day");
+
+    private final Office office;
+
+    DoubtsTest(Office office) {
+        this.office = office;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {SUMS, "daily"})
+    void aResendOrACorrectionIsRefusedByItsIds(String pipeline) {
+        String sql = pipeline.equals(SUMS) ? SUMS : DAILY;
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.publish("first", sql, day("2027-01-04"));
+        office.write("orders/a.csv", orders(0, "03:30", 0));
+        office.assertBilled(sql, day("2027-01-04"));
+        office.write("orders/a.csv", orders(0, "03:30", 1));
+        office.assertBilled(sql.replace("types", "nullstr = 'NA', types"), day("2027-01-04T06:00:00+00:00"));
+        office.write("orders/a.csv", "SELECT *, 'web' AS channel FROM (" + orders(300, "03:30", 0) + ")");
+        office.publish("second", sql, day("2027-01-04"));
+    }
+
+    @Test
+    void aSecondBillForADateLeavesTheGuardOnAgainstAThird() {
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.publish("first", DAILY, day("2027-01-04"));
+        office.write("orders/a.csv", orders(0, "01:00", 1));
+        office.publish("second", DAILY, "variables", Map.of("day", "2027-01-04"), "again", true);
+        office.write("orders/a.csv", orders(0, "01:00", 2));
+        assertThat(office.refusal("third", DAILY, day("2027-01-04"))).contains("already billed");
+    }
+
+    @Test
+    void readingsWithoutADateNeedAgainOnceAndTheirResendIsStillRefused() {
+        String readings =
+                "SELECT range AS customer, (hash(range, %d) %% 9000 / 100)::DECIMAL(9, 2) AS amount%s FROM range(200)";
+        office.write("orders/a.csv", readings.formatted(1, ""));
+        office.publish("first", SUMS);
+        office.write("orders/a.csv", readings.formatted(2, ""));
+        assertThat(office.refusal("second", SUMS)).contains("as far as can be told", "--again this once");
+        office.publish("second", SUMS, "again", true);
+        for (int night = 3; night <= 4; night++) {
+            office.write("orders/a.csv", readings.formatted(night, ""));
+            office.publish("night" + night, SUMS);
+        }
+        office.write("orders/a.csv", readings.formatted(3, ", 'resent' AS note"));
+        assertThat(office.refusal("resent", SUMS)).contains("--replaces '" + office.key("night3") + "'");
+    }
+
+    @Test
+    void usageBesideTheSameContractsNeedsAgainOnce() {
+        String sql = SUMS.replace("GROUP BY", "JOIN 'contracts.parquet' USING (customer) GROUP BY");
+        office.write("contracts.parquet", "SELECT range AS customer FROM range(0, 3000, 10)");
+        for (int night = 1; night <= 4; night++) {
+            office.write("orders/a.csv", """
+                    SELECT range AS customer, DATE '2027-01-01' + %d AS day, (hash(range, %<d) %% 9000 / 100)::DECIMAL(9, 2) AS amount
+                    FROM range(3000)""".formatted(night));
+            if (night == 2) {
+                assertThat(office.refusal("night2", sql)).contains("--again this once");
+            }
+            office.publish("night" + night, sql, "again", night == 2);
+        }
+    }
+
+    @Test
+    void aVariableThatIsAddedAsAdvisedNeedsAgainOnce() {
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.publish("first", SUMS);
+        assertThat(office.refusal("second", DAILY, day("2027-01-05"))).contains("--again this once");
+        office.publish("second", DAILY, "variables", Map.of("day", "2027-01-05"), "again", true);
+        office.publish("third", DAILY, day("2027-01-06"));
+        assertThat(office.refusal("earlier", DAILY, day("2027-01-04"))).contains(office.key("first"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 200})
+    void oneStaleFileIsRefusedHoweverSmallAPartOfTheNightItIs(int depots) throws IOException {
+        String night =
+                "SELECT range AS id, range %% 7 AS customer, 1.5 AS amount, range %% %d AS depot FROM range(%d, %d)";
+        office.writeParts("orders", night.formatted(depots - 1, 0, 4000), "depot");
+        office.write("orders/north.csv", "SELECT -1 AS id, 1 AS customer, 2.5 AS amount");
+        String sql = SUMS.replace("types", "hive_partitioning = false, types");
+        office.publish("first", sql);
+        office.writeParts("orders", night.formatted(depots - 1, 4000, 8000), "depot");
+        assertThat(office.refusal("second", sql)).contains("Part of this night", "orders/north.csv");
+        office.remove("orders/north.csv");
+        office.publish("second", sql);
+    }
+
+    @Test
+    void depotsWithAReaderEachAreOneSource() {
+        String sql = Office.numbered("SELECT id FROM 'north.parquet' UNION ALL SELECT id FROM 'south.parquet'");
+        office.write("north.parquet", events(0, 300));
+        office.write("south.parquet", events(0, 0));
+        office.publish("first", sql);
+        office.write("south.parquet", events(1000, 1400));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void anotherTariffInTheSqlMakesNoOtherNight() {
+        String sql = BILLING.replace("GROUP BY", "WHERE tariff = 2026 GROUP BY");
+        office.deliver(0);
+        office.write("customers.parquet", """
+                SELECT range // 2 AS customer, 2026 + range % 2 AS tariff, 'E0' AS entity, 1.5 + range % 2 AS rate
+                FROM range(10000)""");
+        office.publish("first", sql);
+        office.assertBilled(sql.replace("2026", "2027"));
+    }
+
+    @Test
+    void aRollUpIsKnownByItsRunsWhateverItsTablesAndRates() {
+        String rollUp = """
+                CREATE TABLE invoices AS SELECT next_number('$own-M', row_number() OVER (ORDER BY customer)) AS number, total
+                FROM (SELECT customer, sum(amount * rate) AS total FROM 'published/$own-night*/invoices/*.parquet'
+                      JOIN 'rates.parquet' USING (customer) GROUP BY customer);""";
+        office.deliver(0);
+        office.write("rates.parquet", "SELECT range AS customer, 1.0 AS rate FROM range(20)");
+        office.publish("night1", BILLING + "CREATE TABLE totals AS SELECT sum(amount) AS amount FROM invoices;");
+        office.publish("first", rollUp);
+        office.assertBilled(rollUp + "FROM 'published/$own-night*/totals/*.parquet' WHERE amount < 0;");
+        office.write("rates.parquet", "SELECT range AS customer, 1.1 AS rate FROM range(20)");
+        office.assertBilled(rollUp);
+    }
+
+    @Test
+    void oneCorrectedRateInAPublishedTableMakesNoOtherNight() {
+        String rates = "CREATE TABLE rates AS SELECT range AS customer, 'E0' AS entity, %s AS rate FROM range(5000);";
+        String sql = BILLING.replace("customers.parquet", "published/$own-rates*/rates/*.parquet");
+        office.write("events/a.parquet", events(0, 30));
+        office.publish("rates1", rates.formatted("1.5"));
+        office.publish("first", sql);
+        office.publish("rates2", rates.formatted("1.5 + (range = 7)::INT"), "replaces", office.key("rates1"));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void monthlyFeesAndNightsShareASeriesAndTheirCustomers() {
+        office.deliver(0);
+        String fees = """
+                CREATE TABLE fees AS SELECT next_number('$own-E0', row_number() OVER (ORDER BY customer)) AS number,
+                    getvariable('month') AS month FROM 'customers.parquet';""";
+        office.publish("fees", fees, "variables", Map.of("month", "2027-01"));
+        office.publish(
+                "first", BILLING.replace("AS amount", "AS amount, getvariable('day') AS day"), day("2027-01-04"));
+    }
+
+    private static String orders(int first, String exported, int raised) {
+        return """
+                SELECT range AS id, range %% 20 AS customer, DATE '2027-01-04' AS day,
+                       (hash(range) %% 9000 / 100 + %d)::DECIMAL(9, 2) AS amount, NULL::VARCHAR AS note,
+                       TIMESTAMP '2027-01-05 %s' AS exported_at
+                FROM range(%d, %<d + 300)""".formatted(raised, exported, first);
+    }
+
+    private static Object[] day(String day) {
+        return new Object[] {"variables", Map.of("day", day)};
+    }
+}

@@ -1,0 +1,108 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.BILLING;
+import static reckon.acceptance.nights.Office.events;
+import static reckon.acceptance.nights.Office.numbered;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.plan.night.InputRecord;
+import reckon.warehouse.Records;
+
+/** Neither a replacement nor a retirement causes a second bill, or loses one, without saying so first. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class ReplacingTest {
+    private static final String UNBILLED = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)");
+
+    private final Office office;
+
+    ReplacingTest(Office office) {
+        this.office = office;
+        office.deliver(0);
+    }
+
+    @Test
+    void rowsWhoseOnlyBillWasReplacedByOtherRowsCanBeBilled() {
+        office.publish("mistake", BILLING);
+        office.deliver(2000);
+        office.publish("monday", BILLING, "replaces", office.key("mistake"));
+        office.deliver(0);
+        office.publish("tuesday", BILLING);
+    }
+
+    @Test
+    void butTheFilesOfACorrectedNightCannotAndTheAdviceNamesTheRunThatStands() {
+        office.publish("wrong", BILLING);
+        office.writeCustomers(40, "2.5");
+        office.publish("first", BILLING, "replaces", office.key("wrong"));
+        office.deliver(0);
+        office.assertBilled(BILLING);
+    }
+
+    @Test
+    void aReplacementWritesTheTablesByWhichLaterNightsLeaveOut() {
+        String invoices = "CREATE TABLE invoices AS SELECT count(*) AS lines FROM billed;";
+        office.publish("first", UNBILLED + invoices);
+        String reissue = "CREATE VIEW billed AS FROM 'published/$own-first/billed/*.parquet';" + invoices;
+        assertThat(office.refusal("second", reissue, "replaces", office.key("first")))
+                .contains("does not write the table billed");
+        office.publish("second", reissue.replace("VIEW", "TABLE"), "replaces", office.key("first"));
+    }
+
+    @Test
+    void andHasNoKeyOfAnotherMonth() {
+        office.publish("2027-01-31", BILLING);
+        assertThat(office.refusal("2027-02-01-fix", BILLING, "replaces", office.key("2027-01-31")))
+                .contains("two months", office.key("2027-01-31-b"));
+        office.publish("2027-01-31-b", BILLING, "replaces", office.key("2027-01-31"));
+    }
+
+    @Test
+    void anotherDaysRunIsReplacedOnlyByWhoeverInsists() {
+        String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
+        Map<String, String> tuesday = Map.of("day", "2027-01-05");
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.deliver(2000);
+        assertThat(office.refusal("second", sql, "variables", tuesday, "replaces", office.key("first")))
+                .contains("another date", "--again");
+        office.publish("second", sql, "variables", tuesday, "replaces", office.key("first"), "again", true);
+    }
+
+    @Test
+    void aCorrectionDoesNotBillTheRowsOfARetiredNight() {
+        office.publish("monday", UNBILLED);
+        office.deliver(1590);
+        office.publish("tuesday", UNBILLED);
+        office.retire("monday");
+        assertThat(office.refusal("second", UNBILLED, "replaces", office.key("tuesday")))
+                .contains(office.key("monday"), "retired");
+        office.write("events/depot-0.parquet", events(2000, 2001));
+        office.write("events/depot-1.parquet", events(2001, 2390));
+        office.publish("second", UNBILLED, "replaces", office.key("tuesday"));
+    }
+
+    @Test
+    void aNightWhoseRecordOfItsInputIsLostIsStillGuardedAndCanBeReplaced() throws IOException {
+        Path records = Path.of(office.publish("first", BILLING).path("output").asString())
+                .resolveSibling(Records.FOLDER);
+        try (var files = Files.newDirectoryStream(records, "input-*")) {
+            for (Path file : files) {
+                if (InputRecord.decode(Files.readAllBytes(file)).root().equals(office.input.toString())) {
+                    Files.delete(file);
+                }
+            }
+        }
+        office.assertBilled(BILLING);
+        office.publish("second", BILLING, "replaces", office.key("first"));
+    }
+}

@@ -1,0 +1,214 @@
+package reckon.ledger;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reckon.ledger.Twin.Sign;
+import reckon.plan.Json;
+import reckon.plan.PublishedPath;
+import reckon.plan.Retention;
+import reckon.plan.night.Billed;
+import reckon.plan.night.Likeness;
+import reckon.plan.night.Night;
+import reckon.plan.night.Resemblance;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The rule that a night is billed once, for a run that is about to commit. Against each earlier run of its series it must
+ * leave that run's rows out, be for other values, or show other rows. A doubt is raised once: it is dropped where
+ * another run that stands already resembles that one as closely.
+ */
+final class SecondBills {
+    /** @param deed what makes it a rival */
+    private record Rival(Run run, Night night, String deed) {}
+
+    private final Run run;
+    private final Night night;
+    private final PublishedRuns published;
+    /** The latest first. */
+    private final List<Rival> rivals;
+
+    /** @param earlier committed runs, oldest first, without those that the run replaces */
+    SecondBills(Run run, Set<String> series, List<Run> earlier, PublishedRuns published) {
+        this.run = run;
+        this.published = published;
+        night = Objects.requireNonNull(run.profile().night());
+        rivals = earlier.reversed().stream()
+                .filter(other -> other.profile().night() != null)
+                .flatMap(other -> series.stream()
+                        .filter(name -> other.result().drawn().containsKey(name))
+                        .findFirst()
+                        .map("drew from the series '%s'"::formatted)
+                        .or(() -> tableOfSamePipeline(other).map("wrote the table %s"::formatted))
+                        .map(deed -> new Rival(other, nightOf(other), deed))
+                        .stream())
+                .toList();
+    }
+
+    /** The one with the surest sign, so that nobody overrules a doubt without hearing of a certainty. */
+    Optional<Twin> twin() {
+        return rivals.stream()
+                .flatMap(rival -> twinIn(rival).stream())
+                .min(Comparator.comparing(Twin::sign)
+                        .thenComparing(twin -> twin.rows().likeness()));
+    }
+
+    /** Up to release 0.4.0, only a roll-up's figures say which runs it covers. */
+    static Night nightOf(Run run) {
+        Night night = Objects.requireNonNull(run.profile().night());
+        if (night.covers().isEmpty()) {
+            return night;
+        }
+        List<String> keys = coveredBy(run);
+        List<PublishedPath> paths = run.profile().paths();
+        return night.covering(IntStream.range(0, paths.size())
+                .mapToObj(index -> Billed.published(
+                        -1 - index,
+                        paths.get(index).toString(),
+                        keys.stream()
+                                .filter(key -> paths.get(index).matchesKey(key)
+                                        || paths.stream().noneMatch(path -> path.matchesKey(key)))
+                                .toList(),
+                        null))
+                .filter(Billed::isPublished)
+                .sorted(Comparator.comparingInt(source -> -source.runs().size()))
+                .toList());
+    }
+
+    /** The ledger accepts any text for a run's figures. */
+    private static List<String> coveredBy(Run run) {
+        try {
+            return Json.TEXT
+                    .readTree(run.result().summary())
+                    .path("covers")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .toList();
+        } catch (JacksonException notFigures) {
+            return List.of();
+        }
+    }
+
+    private Optional<Twin> twinIn(Rival rival) {
+        Run standing = published.standingFor(rival.run);
+        boolean replaced = !standing.id().equals(rival.run.id());
+        if (isLeftOut(rival.run) || (replaced && (leavesOutItsBills() || isAnotherNight(standing, rival)))) {
+            return Optional.empty();
+        }
+        if (night.isForOtherValuesThan(rival.night) && !leavesOutItsBills()) {
+            return Optional.empty();
+        }
+        return Resemblance.of(night, rival.night)
+                .flatMap(rows ->
+                        signOf(rival, rows).map(sign -> new Twin(rival.run, standing.key(), rival.deed, sign, rows)));
+    }
+
+    private Optional<Sign> signOf(Rival rival, Resemblance rows) {
+        boolean retired = rival.run.retention() != Retention.KEPT;
+        if (leavesOutItsBills()) {
+            if (rows.sharesARow() && isTakenOver(rival, retired)) {
+                return Optional.empty();
+            }
+            // Whoever retired a night with --forget has said that later nights bring none of its rows to bill.
+            if (rows.sharesARow() && (!retired || run.profile().replaces() != null)) {
+                return Optional.of(retired ? Sign.ROW_OF_RETIRED_RUN : Sign.ROW_NOT_LEFT_OUT);
+            }
+            if (night.isForOtherValuesThan(rival.night)) {
+                return Optional.empty();
+            }
+        }
+        if (rows.mayBeTheSameNight() && !isSettled(rival, rows)) {
+            return Optional.of(rows.isCertain() ? Sign.SAME_ROWS : Sign.DOUBT);
+        }
+        return rows.repeatedFile(rival.run.key())
+                .filter(_ -> !(retired && leavesOutItsBills()))
+                .filter(_ -> witnesses(rival)
+                        .filter(this::namesItsNightSince)
+                        .flatMap(witness -> Resemblance.of(witness.night, rival.night).stream())
+                        .noneMatch(
+                                theirs -> theirs.repeatedFile(rival.run.key()).isPresent() || theirs.isCertain()))
+                .map(_ -> Sign.SAME_FILE);
+    }
+
+    /** Whether every way to its numbers passes a table of that run, which it has really read. */
+    private boolean isLeftOut(Run other) {
+        return !night.leftOutBy().isEmpty()
+                && night.leftOutBy().stream()
+                        .allMatch(paths -> paths.stream()
+                                .anyMatch(path -> published.shows(
+                                        other,
+                                        new PublishedPath(path),
+                                        run.profile().replaces())));
+    }
+
+    /** Such a pipeline means to bill no row twice, whatever night it is for. */
+    private boolean leavesOutItsBills() {
+        return night.leavesOut().stream()
+                .map(PublishedPath::new)
+                .anyMatch(path -> run.profile().tables().stream().anyMatch(path::matchesTable));
+    }
+
+    /** Whether a later run that is left out had the rival's rows: it was told to bill them anew, or the folder keeps them. */
+    private boolean isTakenOver(Rival rival, boolean retired) {
+        return !(retired && (run.profile().replaces() != null || night.isForThePeriodOf(rival.night)))
+                && rivals.stream()
+                        .takeWhile(later -> !later.run.id().equals(rival.run.id()))
+                        .filter(later -> (retired || later.night.mayOverlap()) && isLeftOut(later.run))
+                        .flatMap(later -> Resemblance.of(later.night, rival.night).stream())
+                        .anyMatch(rows -> rows.likeness() == Likeness.SAME);
+    }
+
+    /** A run that was given the wrong day or folder, and was replaced for that, has billed nothing that stands. */
+    private static boolean isAnotherNight(Run replacement, Rival replaced) {
+        return replacement.profile().night() != null
+                && (nightOf(replacement).isForOtherValuesThan(replaced.night)
+                        || Resemblance.of(nightOf(replacement), replaced.night)
+                                .filter(rows -> rows.likeness().compareTo(Likeness.OTHER) >= 0)
+                                .isPresent());
+    }
+
+    /** Whether another run was let through that is as much like the rival. Two bills for one date are never usual. */
+    private boolean isSettled(Rival rival, Resemblance rows) {
+        boolean usual = !rows.isCertain()
+                && !night.isForThePeriodOf(rival.night)
+                && (rows.likeness() != Likeness.UNKNOWN || rivals.stream().anyMatch(other -> other.night.mayOverlap()));
+        return witnesses(rival)
+                .filter(witness -> usual || namesItsNightSince(witness))
+                .anyMatch(witness -> Resemblance.of(witness.night, rival.night)
+                        .filter(rows::isNoCloserThan)
+                        .filter(theirs -> !theirs.isCertain() || namesItsNightSince(witness))
+                        .isPresent());
+    }
+
+    private Stream<Rival> witnesses(Rival rival) {
+        return rivals.stream()
+                .filter(other -> !other.run.id().equals(rival.run.id())
+                        && !other.night.isForOtherValuesThan(rival.night)
+                        && (other.night.leavesOut().isEmpty() || other.night.mayOverlap())
+                        && published.replacementOf(other.run.key()).isEmpty()
+                        && !published.lineFrom(other.run.key()).contains(rival.run));
+    }
+
+    /** Whether the run comes after a witness by a variable, which the witness's rival then does not read. */
+    private boolean namesItsNightSince(Rival witness) {
+        return night.isForOtherValuesThan(witness.night) && !night.isForAnEarlierPeriodThan(witness.night);
+    }
+
+    /** Without a series, a pipeline is known by a table or its SQL, and by the keys among which it looks for its earlier runs. */
+    private Optional<String> tableOfSamePipeline(Run other) {
+        Night earlier = Objects.requireNonNull(other.profile().night());
+        boolean looksForIt = !run.drawsNumbers()
+                && earlier.leavesOut().stream()
+                        .map(PublishedPath::new)
+                        .anyMatch(path -> path.matchesKey(run.key()) && path.matchesKey(other.key()));
+        return other.profile().tables().stream()
+                .filter(table -> looksForIt
+                        && (earlier.selectsAs(night) || run.profile().tables().contains(table)))
+                .findFirst();
+    }
+}

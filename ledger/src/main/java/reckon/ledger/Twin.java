@@ -1,0 +1,77 @@
+package reckon.ledger;
+
+import java.util.Objects;
+import reckon.plan.night.Night;
+import reckon.plan.night.Resemblance;
+
+/**
+ * An earlier run whose rows a run may be about to bill again.
+ *
+ * @param standing the key to replace: its own, or that of its latest replacement
+ * @param deed what makes it a rival
+ */
+record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) {
+    private static final String NAME_THE_NIGHT = "let the pipeline read a variable that names the night or the batch,"
+            + " as in getvariable('day') with --set day=..., and give --again this once.";
+
+    /** The surest first. */
+    enum Sign {
+        ROW_NOT_LEFT_OUT,
+        ROW_OF_RETIRED_RUN,
+        SAME_ROWS,
+        SAME_FILE,
+        DOUBT
+    }
+
+    static String waysOn(String key) {
+        return " To correct that run, give --replaces '%s'. To bill the same rows a second time, give --again."
+                .formatted(key);
+    }
+
+    /** Why the night is refused, and the ways on. */
+    String explain(Night night) {
+        String twin = "key '%s'%s %s"
+                .formatted(run.key(), standing.equals(run.key()) ? "" : ", now '" + standing + "',", deed);
+        return switch (sign) {
+            case ROW_NOT_LEFT_OUT ->
+                ("Rows of %s are already billed: %s. This pipeline leaves out only published/%s, where that run is not."
+                                        + " Widen the path, or list the table's former name too.")
+                                .formatted(rows.source(), twin, String.join(", published/", night.leavesOut()))
+                        + waysOn(standing);
+            case ROW_OF_RETIRED_RUN ->
+                ("Rows of %s are already billed: %s. That run is retired, so this correction cannot leave them out."
+                                + " Take them out of its files. If the pipeline does not bill them, give --again.")
+                        .formatted(rows.source(), twin);
+            case SAME_ROWS ->
+                "This night is already billed: %s for mostly the same rows of %s, and no variable tells the two apart."
+                                .formatted(twin, rows.source())
+                        + waysOn(standing) + " If such rows are billed every night, or hold many nights, "
+                        + NAME_THE_NIGHT;
+            case SAME_FILE ->
+                "Part of this night is already billed: %s for %s, with the same content. Remove that file, or wait for the new one."
+                                .formatted(twin, rows.repeatedFile(run.key()).orElseThrow())
+                        + waysOn(standing) + " If that file is billed every night, " + NAME_THE_NIGHT;
+            case DOUBT ->
+                "This night is already billed, as far as can be told: %s, no variable tells the two apart, and %s."
+                                .formatted(twin, doubt().formatted(rows.source()))
+                        + waysOn(standing) + " If this is another night, " + wayPastDoubt(night);
+        };
+    }
+
+    private String doubt() {
+        return switch (rows.likeness()) {
+            case SAME -> "%s has mostly the same rows, which are the night's events unless it is a reference table";
+            case SAME_VALUES -> "the pipeline reads mostly the same values of %s, as after a resend";
+            case SAME_KEYS -> "%s has mostly the same keys or times, as after a correction";
+            case UNKNOWN -> "too few rows or columns of %s can be compared";
+            case CHANGED, OTHER, UNRELATED -> "nothing shows that %s holds other events rather than corrected ones";
+        };
+    }
+
+    private String wayPastDoubt(Night night) {
+        return night.isForThePeriodOf(Objects.requireNonNull(run.profile().night()))
+                ? NAME_THE_NIGHT
+                : "give --again this once; later nights like it will not need that. It is safer also to read a variable"
+                        + " that names the night, as in getvariable('day') with --set day=...";
+    }
+}

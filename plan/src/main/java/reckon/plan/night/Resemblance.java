@@ -1,0 +1,170 @@
+package reckon.plan.night;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/** How the rows of one night stand to those of another, whatever their variables. The largest sources decide. */
+public final class Resemblance {
+    private final Night night;
+    private final Night other;
+    /** For each source of either night, the other night's that is most like it. */
+    private final List<Match> own;
+
+    private final List<Match> others;
+    private final Match deciding;
+
+    private record Match(SourcePair pair, Likeness likeness) {
+        boolean isNew() {
+            return likeness == Likeness.CHANGED || likeness == Likeness.OTHER;
+        }
+    }
+
+    private Resemblance(Night night, Night other, List<Billed> sources, List<Billed> otherSources) {
+        this.night = night;
+        this.other = other;
+        List<Match> all = sources.stream()
+                .flatMap(source ->
+                        otherSources.stream().map(former -> new SourcePair(source, former, night.selectsAs(other))))
+                .map(pair -> new Match(pair, pair.likeness()))
+                .toList();
+        own = sources.stream()
+                .map(source -> closest(all.stream()
+                        .filter(match -> match.pair.own().source() == source.source())
+                        .toList()))
+                .toList();
+        others = otherSources.stream()
+                .map(source -> closest(all.stream()
+                        .filter(match -> match.pair.other().source() == source.source())
+                        .toList()))
+                .toList();
+        deciding = decide(asReferenceTable(own.getFirst()), asReferenceTable(others.getFirst()));
+    }
+
+    /** Empty if one of them bills from no source. */
+    public static Optional<Resemblance> of(Night night, Night other) {
+        List<Billed> sources = withRows(night);
+        List<Billed> otherSources = withRows(other);
+        return sources.isEmpty() || otherSources.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Resemblance(night, other, sources, otherSources));
+    }
+
+    public Likeness likeness() {
+        return deciding.likeness;
+    }
+
+    /** The name of the source that the likeness is of. */
+    public String source() {
+        return deciding.pair.own().name();
+    }
+
+    /** Whether nothing shows another night. If a variable says that it is the same one, only new ids do. */
+    public boolean mayBeTheSameNight() {
+        return likeness().isAtLeastAsAlikeAs(night.sharesAVariableWith(other) ? Likeness.CHANGED : Likeness.UNKNOWN);
+    }
+
+    /** Whether all that both read is the same, so that neither can have new events. */
+    public boolean isCertain() {
+        return own.getFirst().likeness == Likeness.SAME
+                && others.getFirst().likeness == Likeness.SAME
+                && own.stream()
+                        .allMatch(match -> match.likeness == Likeness.SAME || match.likeness == Likeness.UNRELATED);
+    }
+
+    /** A largest source that is the same may be the customers, and then the other sources tell. */
+    public boolean sharesARow() {
+        List<Match> related = own.stream()
+                .filter(match -> match.likeness != Likeness.UNRELATED
+                        && !match.pair.own().isPublished())
+                .toList();
+        return deciding.likeness != Likeness.UNRELATED
+                && deciding.pair.sharesARow()
+                && (deciding.likeness != Likeness.SAME || related.stream().allMatch(match -> match.pair.sharesARow()));
+    }
+
+    /**
+     * A file that both bill, in the largest source that is not the same as a whole.
+     *
+     * @param key of the other night's run
+     */
+    public Optional<String> repeatedFile(String key) {
+        return own.stream()
+                .filter(match -> match.likeness != Likeness.SAME)
+                .findFirst()
+                .filter(match -> match.likeness != Likeness.UNRELATED && !match.pair.picksOtherRows())
+                .map(Match::pair)
+                .flatMap(pair -> night.repeatedFiles().stream()
+                        .filter(file -> file.key().equals(key)
+                                && file.source() == pair.own().source())
+                        .map(Night.RepeatedFile::path)
+                        .findFirst()
+                        .or(() -> Optional.of("a file of " + pair.own().name())
+                                .filter(_ ->
+                                        pair.own().filesSharedWith(pair.other()).isSome())));
+    }
+
+    /**
+     * Whether its night is no more like the other one, in any source, than a third night is like that same one. Beside a
+     * source that is new in both, it does not matter whether a reference table has been updated.
+     */
+    public boolean isNoCloserThan(Resemblance third) {
+        boolean bothHaveNews = IntStream.range(0, others.size())
+                .anyMatch(source ->
+                        others.get(source).isNew() && third.others.get(source).isNew());
+        BiPredicate<Likeness, Likeness> isCovered = (ours, theirs) ->
+                theirs.isAtLeastAsAlikeAs(ours) || (bothHaveNews && theirs.isAtLeastAsAlikeAs(Likeness.SAME_KEYS));
+        return isCovered.test(likeness(), third.likeness())
+                && IntStream.range(0, others.size())
+                        .filter(source -> others.get(source).likeness.isAtLeastAsAlikeAs(Likeness.UNKNOWN))
+                        .allMatch(source ->
+                                isCovered.test(others.get(source).likeness, third.others.get(source).likeness));
+    }
+
+    /** On a quiet night the customers may be the largest source. The other night's events then tell the two apart. */
+    private Match decide(Match ours, Match theirs) {
+        Match closer = ours.likeness.isAtLeastAsAlikeAs(theirs.likeness) ? ours : theirs;
+        Match farther = ours.likeness.isAtLeastAsAlikeAs(theirs.likeness) ? theirs : ours;
+        // A source that only one has may be a reference table that an edit added, unless they are for other kinds of
+        // period.
+        boolean otherPipeline =
+                !night.variables().isEmpty() && !other.variables().isEmpty() && !night.sharesAVariableWith(other);
+        return farther.likeness == Likeness.UNRELATED && !otherPipeline ? closer : farther;
+    }
+
+    /** A table that keeps its keys, and in which a smaller source looks them up, is as new as that source is. */
+    private Match asReferenceTable(Match match) {
+        Billed table = match.pair.own();
+        Match asking = own.stream()
+                .filter(source ->
+                        table.lookedUpBy() != null && source.pair.own().merged().contains(table.lookedUpBy()))
+                .findFirst()
+                .orElse(null);
+        if (asking == null || match.likeness == Likeness.UNRELATED) {
+            return match;
+        }
+        if (asking.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS) && (table.isPublished() || match.pair.keepsKeys())) {
+            return new Match(match.pair, match.likeness.orCloser(Likeness.SAME_KEYS));
+        }
+        boolean newEvents =
+                asking.likeness == Likeness.OTHER && !asking.pair.own().isPublished();
+        return newEvents
+                        && (table.isPublished()
+                                || match.likeness == Likeness.SAME_KEYS
+                                || match.pair.keepsLookedUpKeys())
+                ? asking
+                : match;
+    }
+
+    private static Match closest(List<Match> matches) {
+        return matches.stream().min(Comparator.comparing(Match::likeness)).orElseThrow();
+    }
+
+    private static List<Billed> withRows(Night night) {
+        return night.sources().stream()
+                .filter(source -> !source.sample().isEmpty())
+                .toList();
+    }
+}

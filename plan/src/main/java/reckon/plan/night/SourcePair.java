@@ -1,0 +1,170 @@
+package reckon.plan.night;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a source of one run with a source of another. A sign of the same rows is looked for before any sign against.
+ *
+ * @param sameSelection whether both runs' filters are sure to pass the same rows of a file
+ */
+record SourcePair(Billed own, Billed other, boolean sameSelection) {
+    /** In a shorter list the customers are as unique as the ids. */
+    private static final int LEAST_KEYS = 16;
+
+    Likeness likeness() {
+        if (own.isPublished() && other.isPublished()) {
+            if (Set.copyOf(own.runs()).equals(Set.copyOf(other.runs()))) {
+                return Likeness.SAME;
+            }
+            return own.sharesARunWith(other) ? Likeness.CHANGED : Likeness.OTHER;
+        }
+        if ((wholeRows().isMost() || own.filesSharedWith(other).isMost()) && !picksOtherRows()) {
+            return Likeness.SAME;
+        }
+        return own.isKindOf(other) ? ofOtherBytes() : Likeness.UNRELATED;
+    }
+
+    private Likeness ofOtherBytes() {
+        List<Overlap> ids = ids();
+        if (!ids.isEmpty() && ids.stream().allMatch(Overlap::isLittle)) {
+            return Likeness.OTHER;
+        }
+        List<Overlap> times = ours().times().stream()
+                .filter(theirs().times()::contains)
+                .map(this::column)
+                .toList();
+        boolean newId = ids.stream().anyMatch(Overlap::isLittle);
+        boolean newTimes = !times.isEmpty() && times.stream().allMatch(Overlap::isLittle);
+        Overlap values = values();
+        if (values.isMost() && (valuesAreUnique() ? !newId || keepsKeys() : !newId && !newTimes)) {
+            boolean onlySign = valuesAreUnique()
+                    && (ours().whole() == null || theirs().whole() == null)
+                    && !newId
+                    && times.stream().noneMatch(Overlap::isLittle);
+            return onlySign ? Likeness.SAME : Likeness.SAME_VALUES;
+        }
+        if (newId || (newTimes && (values.isLittle() || !keepsKeys()))) {
+            return Likeness.CHANGED;
+        }
+        if (keepsKeys() || keepsTimes()) {
+            return Likeness.SAME_KEYS;
+        }
+        return values.isLittle() ? Likeness.CHANGED : Likeness.UNKNOWN;
+    }
+
+    /** Whether both have one row for each of mostly the same ids, or keys by which they are looked up. */
+    boolean keepsKeys() {
+        return keepsLookedUpKeys()
+                || ours().ids().stream().anyMatch(id -> isKept(ours().column(id), theirs().column(id)));
+    }
+
+    boolean keepsLookedUpKeys() {
+        return isKept(ours().keys(), theirs().keys());
+    }
+
+    boolean sharesARow() {
+        List<Overlap> ids = ids();
+        return wholeRows().isSome()
+                || (ids.isEmpty()
+                        ? scans().anyMatch(Overlap::isSome)
+                        : ids.stream().allMatch(Overlap::isSome));
+    }
+
+    /** Whether other filters, such as a date in the SQL, let other rows of the same files through. */
+    boolean picksOtherRows() {
+        if (sameSelection || !(ours().isFiltered() || theirs().isFiltered())) {
+            return false;
+        }
+        List<Overlap> scans = scans().toList();
+        return ids().stream().anyMatch(Overlap::isNothing)
+                || (isReadAlike() && !scans.isEmpty() && scans.stream().allMatch(Overlap::isNothing));
+    }
+
+    private boolean keepsTimes() {
+        return ours().times().stream()
+                .anyMatch(time -> column(time).isMost() && ours().column(time).endsAs(theirs().column(time)));
+    }
+
+    private boolean isKept(@Nullable Sketch keys, @Nullable Sketch others) {
+        return keys != null
+                && others != null
+                && ours().isUniqueIn(keys)
+                && theirs().isUniqueIn(others)
+                && Math.min(keys.estimate(), others.estimate()) >= LEAST_KEYS
+                && keys.overlap(others).isMost();
+    }
+
+    /** Of the columns that are read, or else of all. Other options of the reader could change every value. */
+    private Overlap values() {
+        Overlap read = valuesName().map(this::scan).orElse(Overlap.UNKNOWN);
+        if (read.isMost() || (read.isLittle() && isReadAlike())) {
+            return read;
+        }
+        boolean comparable = isReadAlike()
+                && own.fields().equals(other.fields())
+                && own.types().equals(other.types());
+        return comparable && wholeRows().isLittle() ? wholeRows() : Overlap.UNKNOWN;
+    }
+
+    private boolean valuesAreUnique() {
+        return valuesName()
+                .filter(name -> ours().isUniqueIn(ours().scanned().get(name))
+                        && theirs().isUniqueIn(theirs().scanned().get(name)))
+                .isPresent();
+    }
+
+    /** The scan of both that tells the most about a row, without its times if possible. */
+    private Optional<String> valuesName() {
+        return ours().scanned().entrySet().stream()
+                .filter(scan -> theirs().scanned().containsKey(scan.getKey()))
+                .max(Comparator.comparing((Map.Entry<String, Sketch> scan) ->
+                                scan.getKey().startsWith(RowSample.TIMELESS))
+                        .thenComparingDouble(scan -> scan.getValue().estimate()))
+                .map(Map.Entry::getKey);
+    }
+
+    private Stream<Overlap> scans() {
+        return ours().scanned().keySet().stream()
+                .filter(name -> !name.startsWith(RowSample.TIMELESS)
+                        && theirs().scanned().containsKey(name))
+                .map(this::scan);
+    }
+
+    private List<Overlap> ids() {
+        return ours().ids().stream()
+                .filter(theirs().ids()::contains)
+                .map(this::column)
+                .filter(Overlap::isKnown)
+                .toList();
+    }
+
+    private Overlap wholeRows() {
+        return Overlap.of(ours().whole(), theirs().whole());
+    }
+
+    private Overlap scan(String name) {
+        return Overlap.of(ours().scanned().get(name), theirs().scanned().get(name));
+    }
+
+    private Overlap column(String name) {
+        return ours().column(name).overlap(theirs().column(name));
+    }
+
+    private boolean isReadAlike() {
+        return own.reading().equals(other.reading());
+    }
+
+    private RowSample ours() {
+        return own.sample();
+    }
+
+    private RowSample theirs() {
+        return other.sample();
+    }
+}
