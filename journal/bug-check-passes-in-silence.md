@@ -10,6 +10,6 @@ A call that DuckDB has dropped from any other statement is refused.
 
 The first version read the formulas themselves, which folded `CASE WHEN getvariable('day') = '' THEN error(...) END` away and failed that check on its row.
 
-In a check that runs whole on one worker, any call outside a sorted part counts as needed.
+In a check that runs whole on one worker, only a call in its select list or in a filter counts as needed; with any other, its rows fail the run.
 
 Cost: a check is bound twice. Tests: `ChecksTest`.

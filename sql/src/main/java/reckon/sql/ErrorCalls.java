@@ -10,8 +10,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -67,8 +69,7 @@ final class ErrorCalls {
             calls.need(rows.slots());
             return calls.reachesError();
         } catch (Untranslatable _) {
-            return Nodes.all(plan).stream()
-                    .noneMatch(node -> Nodes.type(node).equals("LOGICAL_ORDER_BY") && anyIn(node));
+            return isSelected(plan, _ -> true) || Nodes.all(plan).stream().anyMatch(ErrorCalls::filtersByError);
         }
     }
 
@@ -91,6 +92,40 @@ final class ErrorCalls {
                         + ", which would be NULL and raise nothing; put the whole message inside its brackets");
             }
         }
+    }
+
+    /** For a statement that runs whole, whose columns can be followed only through its last projections. */
+    private static boolean isSelected(JsonNode node, IntPredicate isRead) {
+        return switch (Nodes.type(node)) {
+            case "LOGICAL_PROJECTION" -> {
+                List<JsonNode> all = Nodes.list(node, "expressions");
+                List<JsonNode> read = IntStream.range(0, all.size())
+                        .filter(isRead)
+                        .mapToObj(all::get)
+                        .toList();
+                Set<Integer> slots = read.stream()
+                        .flatMap(expression -> Nodes.all(expression).stream())
+                        .filter(part -> Nodes.type(part).equals("BOUND_REF"))
+                        .map(part -> part.path("index").asInt(0))
+                        .collect(Collectors.toSet());
+                yield read.stream().anyMatch(ErrorCalls::anyIn) || isSelected(Nodes.child(node, 0), slots::contains);
+            }
+            case "LOGICAL_LIMIT" -> isSelected(Nodes.child(node, 0), isRead);
+            case "LOGICAL_MATERIALIZED_CTE" -> isSelected(Nodes.child(node, 1), isRead);
+            case "LOGICAL_ORDER_BY" -> {
+                JsonNode kept = node.path("projections");
+                Set<Integer> slots = IntStream.range(0, kept.size())
+                        .filter(isRead)
+                        .mapToObj(slot -> kept.get(slot).asInt())
+                        .collect(Collectors.toSet());
+                yield isSelected(Nodes.child(node, 0), kept.isEmpty() ? isRead : slots::contains);
+            }
+            default -> false;
+        };
+    }
+
+    private static boolean filtersByError(JsonNode node) {
+        return Nodes.type(node).equals("LOGICAL_FILTER") && anyIn(node.path("expressions"));
     }
 
     /** Replaces each formula that has a call by a marker, since reading it would drop a branch that no row can take. */

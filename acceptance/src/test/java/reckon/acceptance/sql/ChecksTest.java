@@ -51,6 +51,7 @@ class ChecksTest {
             SELECT i FROM (SELECT i, error('x') FROM t) JOIN t USING (i) WHERE i = 3 => found 1 row
             WITH unread AS (SELECT error('x')) FROM t WHERE i = 3 => found 1 row
             FROM t WHERE i = 3 AND EXISTS (SELECT error('x') FROM t) => found 1 row
+            SELECT i FROM (SELECT i, error('x') FROM t) WHERE i = 3 LIMIT 100 PERCENT => found 1 row
             SELECT json_group_object(i, i) FROM t => found 1 row
             SELECT list_transform([i], x -> if(x = 3, error('row ' || x), x)) FROM t => row 3
             CREATE TABLE u AS SELECT i, if(i = 3, error('row 3'), i) FROM t; CREATE OR REPLACE TABLE u AS SELECT i FROM u => row 3
@@ -68,6 +69,8 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL FROM r WHERE n < 1) SELECT if(i < n - 1, error('no'), i) FROM t, r ORDER BY i",
+                "FROM t WHERE if(i < 0, error('negative'), true) LIMIT 50 PERCENT",
                 "SELECT CASE WHEN getvariable('day') = '' THEN error('no day') END",
                 "SELECT upper(if(getvariable('day') > '2', 'fine', error('no day'))), i FROM t",
                 "SELECT sum(if(i < 0, error('negative'), i)) OVER (), unnest([if(false, error('no'), 1)]) FROM t",
