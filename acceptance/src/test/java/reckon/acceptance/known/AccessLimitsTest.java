@@ -50,10 +50,12 @@ class AccessLimitsTest {
     void thePasswordOfThePageAndTheMetricsCannotRetireARun() throws Exception {
         Address address = Address.parse(
                 Layout.onFreePorts(Layout.Size.forThisMachine()).coordinators().getFirst());
-        List<Route> routes = List.of(Route.get("/metrics", _ -> Optional.of("")), Route.post("/retire", _ -> Optional.of("")));
+        List<Route> routes =
+                List.of(Route.get("/metrics", _ -> Optional.of("")), Route.post("/retire", _ -> Optional.of("")));
         try (var _ = new ApiServer(address, secrets, routes);
                 HttpClient client = HttpClient.newHttpClient()) {
-            String login = Base64.getEncoder().encodeToString(("viewer:" + secrets.token()).getBytes(StandardCharsets.UTF_8));
+            String login =
+                    Base64.getEncoder().encodeToString(("viewer:" + secrets.token()).getBytes(StandardCharsets.UTF_8));
             HttpRequest looking = HttpRequest.newBuilder(URI.create("http://" + address + "/metrics"))
                     .header("Authorization", "Basic " + login)
                     .build();
@@ -61,9 +63,13 @@ class AccessLimitsTest {
                     .header("Authorization", "Bearer " + secrets.token())
                     .POST(HttpRequest.BodyPublishers.noBody())
                     .build();
-            assertThat(client.send(looking, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
-            int status = client.send(retiring, HttpResponse.BodyHandlers.discarding()).statusCode();
-            ExpectedToFail.because("one token may do everything", () -> assertThat(status).isNotEqualTo(200));
+            assertThat(client.send(looking, HttpResponse.BodyHandlers.discarding())
+                            .statusCode())
+                    .isEqualTo(200);
+            int status = client.send(retiring, HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+            ExpectedToFail.because(
+                    "one token may do everything", () -> assertThat(status).isNotEqualTo(200));
         }
     }
 
@@ -92,7 +98,8 @@ class AccessLimitsTest {
             worker.send(leader.address(), honest);
             Object first = heard.messages.poll(1, TimeUnit.MINUTES);
             assertThat(first).isNotNull();
-            ExpectedToFail.because("a certificate names no worker", () -> assertThat(first).isEqualTo(honest));
+            ExpectedToFail.because(
+                    "a certificate names no worker", () -> assertThat(first).isEqualTo(honest));
         }
     }
 
