@@ -11,6 +11,6 @@ ends the run, and a report shows itself early.
 
 **What lost.** Accepting any run of rows above as the addends: with small counts, a customer called Total meets one in three times.
 
-**Cost.** One table look-up for each of up to 48 bytes a row.
+**Cost.** One table look-up for each of up to 48 bytes a row. A scan of 4 million rows of five columns went from about 1.0 s to 1.1 s on a busy machine.
 
 **Test.** `CsvEndLinesTest.aTotalIsFoundBetweenManyRecords`, and `aRecordThatResemblesOneThereIsARow` for the other direction.

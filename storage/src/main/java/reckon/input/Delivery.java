@@ -78,6 +78,19 @@ public final class Delivery {
                 .filter(path -> !expected.containsKey(path))
                 .distinct()
                 .forEach(path -> faults.add(path + " is not in the list"));
+        Set<String> read = InputRecord.pinnedFiles(sources).keySet();
+        List<Glob> globs = sources.stream()
+                .filter(source -> !source.spec().published())
+                .flatMap(source -> Glob.allOf(source.spec()).stream())
+                .toList();
+        expected.keySet().stream()
+                .filter(path -> !read.contains(path))
+                .forEach(path -> globs.stream()
+                        .filter(glob -> glob.nearlyMatches(path))
+                        .findFirst()
+                        .ifPresent(glob ->
+                                faults.add(path + " would not be read, since '" + glob + "' does not match it")));
+
         refuse(faults);
     }
 
@@ -138,6 +151,12 @@ public final class Delivery {
         pinned.forEach(file -> holders.put(file.path(), file.holders()));
         Map<String, Long> now = files.sizesOf(holders.keySet(), path -> holders.getOrDefault(path, List.of()));
         for (PinnedFile file : pinned) {
+            if (!now.containsKey(file.path()) && !file.holders().isEmpty()) {
+                throw new ReckonException(
+                        ReckonException.Kind.TRANSIENT,
+                        "No machine with " + file.path()
+                                + " answers, so it may have grown. --expect with its size needs no such look.");
+            }
             long bytes = now.getOrDefault(file.path(), file.bytes());
             if (bytes != file.bytes()) {
                 throw new ReckonException(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.Wildcards;
@@ -96,6 +97,14 @@ final class Glob {
     boolean matches(String path) {
         return files.matcher(path).matches()
                 && !(isForeign(path) && NO_DATA.matcher(path).find());
+    }
+
+    /** Whether only its letter case or a packer's ending keeps a file from matching. */
+    boolean nearlyMatches(String path) {
+        Pattern anyCase = Pattern.compile(files.pattern(), files.flags() | Pattern.CASE_INSENSITIVE);
+        return !isPlain
+                && !matches(path)
+                && Stream.of(path, Copies.unpacked(path)).anyMatch(anyCase.asMatchPredicate());
     }
 
     /** Whether a file that this path takes in as a folder has the name of another format. */

@@ -12,6 +12,8 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 
@@ -25,6 +27,11 @@ final class Listing {
     /** Only its log says which files of such a table are current, and which of their rows are deleted. */
     private record TableFormat(String name, String log, Pattern entry) {}
 
+    /** Its partitions have any names, as {@code 2027/01/04}. */
+    private static final TableFormat HUDI = new TableFormat("a Hudi table", ".hoodie/", Pattern.compile(""));
+
+    private static final int HUDI_LEVELS = 4;
+
     /** The one that writes CSV too. */
     private static final TableFormat SPARK_STREAM =
             new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile(""));
@@ -33,7 +40,7 @@ final class Listing {
             new TableFormat("a Delta table", "_delta_log/", Pattern.compile("")),
             new TableFormat(
                     "an Iceberg table", "metadata/", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
-            new TableFormat("a Hudi table", ".hoodie/", Pattern.compile("")),
+            HUDI,
             new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
             SPARK_STREAM);
 
@@ -106,19 +113,35 @@ final class Listing {
             folders.add(up);
             up += UP;
         }
-        for (String path : found.keySet()) {
+        for (String path : found.values().stream()
+                .flatMap(entry -> Stream.of(entry.path(), entry.origin().target()))
+                .toList()) {
             int slash = path.lastIndexOf('/');
             for (; slash > 0; slash = path.lastIndexOf('/', slash - 1)) {
                 folders.add(path.substring(0, slash + 1));
             }
         }
         List<TableFormat> formats = glob.format() == SourceSpec.Format.CSV ? List.of(SPARK_STREAM) : TABLE_FORMATS;
-        Parallel.map(formats, threads, format -> refusalOf(format, folders, explore)).stream()
+        Parallel.map(
+                        formats,
+                        threads,
+                        format -> refusalOf(format, format.equals(HUDI) ? withFoldersAbove(folders) : folders, explore))
+                .stream()
                 .flatMap(Optional::stream)
                 .findFirst()
                 .ifPresent(refusal -> {
                     throw new ReckonException(DATA, refusal);
                 });
+    }
+
+    private SortedSet<String> withFoldersAbove(SortedSet<String> folders) {
+        SortedSet<String> all = new TreeSet<>(folders);
+        long levels = Stream.of(root.split("/"))
+                .filter(name -> !name.isEmpty())
+                .limit(HUDI_LEVELS)
+                .count();
+        IntStream.rangeClosed(1, (int) levels).forEach(level -> all.add(UP.repeat(level)));
+        return all;
     }
 
     private Optional<String> refusalOf(TableFormat format, SortedSet<String> folders, Consumer<String> explore) {

@@ -73,7 +73,11 @@ final class SharedFields {
                     .forEach(field -> fields.put(
                             Layout.keyOf(field.name()), new Source.Field(field.name(), field.type(), columnBytes)));
         } else if (format == Format.CSV && !options.isList("types")) {
-            options.fields("types").forEach(field -> checkKnown(field.name(), files.getFirst(), fields));
+            options.fields("types").forEach(field -> checkKnown("types", field.name(), files.getFirst(), fields));
+        }
+        if (format == Format.CSV) {
+            options.texts("force_not_null")
+                    .forEach(name -> checkKnown("force_not_null", name, files.getFirst(), fields));
         }
         if (fields.isEmpty()) {
             throw new ReckonException(
@@ -121,11 +125,11 @@ final class SharedFields {
         }
     }
 
-    private static void checkKnown(String name, AgreedFile first, Map<String, Source.Field> fields) {
+    private static void checkKnown(String option, String name, AgreedFile first, Map<String, Source.Field> fields) {
         if (!fields.containsKey(Layout.keyOf(name))) {
             throw new ReckonException(
                     USAGE,
-                    "The option types names the column " + name + ", which no file has. "
+                    "The option " + option + " names the column " + name + ", which no file has. "
                             + first.file().path() + " has " + first.layout().names() + ".");
         }
     }

@@ -27,6 +27,7 @@ import reckon.columns.Batch;
 import reckon.columns.RowFilter;
 import reckon.columns.Vector;
 import reckon.plan.Column;
+import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
@@ -255,6 +256,37 @@ class CsvChecksTest extends InputFixture {
                     input.pin("a.csv", "columns", COLUMNS, "store_rejects", "true", SourceSpec.REJECTS, "true");
             assertThat(input.scan(rejects, "line")).as("seed %d", seed).isEqualTo(badLines);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            value = {
+                "skip=1~Depot 1/id,day/S1,2027-01-04~day,id/2027-01-04,S2~another order",
+                "skip=1~Depot 1/id,day/S1,2027-01-04~S2,2027-01-04/S3,2027-01-04~skip would pass it",
+                "skip=1&header=false~id,day/S1,2027-01-04~2,/3,2027-01-04~skip would pass it",
+                "skip=2~Depot 1/Monday/id,day/S1,2027-01-04~id,day/S2,2027-01-04~skip would pass it",
+                "store_rejects=true~id,day/S1,~id,day/S2,/day,id/,S3~another order",
+                "store_rejects=true~id,day/S1,~Nr,Tag/S2,2027-01-04~none of the",
+                "store_rejects=true~id,day/S1,~id,day/\"S2,/S3,/S4,/S5,/S6\",n.a.~may be records"
+            })
+    void noOptionPassesOverWhatADepotDoesOtherwise(String options, String usual, String odd, String cause)
+            throws Exception {
+        String[] all = ("columns={id: 'TEXT', day: 'DATE'}&" + options).split("[&=]");
+        input.write("a.csv", usual.replace('/', '\n') + "\n");
+        input.write("b.csv", odd.replace('/', '\n') + "\n");
+        assertThat(input.scan(input.pin("a.csv", all))).hasSize(1);
+        assertFails(DATA, () -> input.scan(input.pin("*.csv", all)), "b.csv", cause);
+    }
+
+    @Test
+    void aForeignHeaderIsNoRejectAndAMisspeltOptionIsNamed() throws Exception {
+        input.write("a.csv", "Betrag,Nr\n10,1\n");
+        assertFails(
+                DATA,
+                () -> input.scan(input.pin("a.csv", "columns", "{id: 'INT', kg: 'INT'}", "store_rejects", "true")),
+                "may be a header");
+        assertFails(ReckonException.Kind.USAGE, () -> input.pin("a.csv", "force_not_null", "['Betrg']"), "Betrg");
     }
 
     private static void damage(List<String> fields, Random random) {

@@ -105,4 +105,11 @@ class CsvEndLinesTest extends InputFixture {
                 "id,note,kg\n" + ("S1,x,5\nS2,y,6\nS4,z,7\n" + record + "\n").repeat(50) + "S2,y,6\n".repeat(9));
         assertThat(input.scan(input.pin("a.csv"), "kg")).hasSize(209);
     }
+
+    @ParameterizedTest
+    @ValueSource(ints = {32_766, 32_767, 32_768, 32_769})
+    void theLastRecordsAreExaminedWhereverAWindowEnds(int records) throws Exception {
+        input.write("a.csv", "id,note,kg\n" + "S1,x,5\n".repeat(records) + "Average,,5\nS2,y,5\n");
+        assertFails(DATA, () -> input.scan(input.pin("a.csv")), "Average");
+    }
 }

@@ -3,8 +3,11 @@ package reckon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,5 +114,19 @@ class FoldersTest extends InputFixture {
             catalog.keepTo("a.csv/north.csv"::equals);
             assertThat(input.scan(catalog.pin(Input.spec("a.csv")))).containsExactly("1");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPartitionOfHudiIsRefusedUnderAnyName(boolean bucket) throws Exception {
+        store(bucket, "t/.hoodie/hoodie.properties", "t/2027/01/a.parquet");
+        assertFails(DATA, () -> list(storeAt("t/2027/01"), Format.PARQUET, "*.parquet"), "Hudi");
+    }
+
+    @Test
+    void aLinkIntoATableIsRefused() throws Exception {
+        Store store = store(false, "t/_delta_log/0.json", "t/d=1/a.parquet");
+        Files.createSymbolicLink(input.root.resolve("tonight"), Path.of("t/d=1"));
+        assertFails(DATA, () -> list(store, Format.PARQUET, "tonight"), "Delta");
     }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ import reckon.input.InputSite.Sample;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
+import reckon.plan.ExpectedFile;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.night.InputRecord;
@@ -114,6 +116,34 @@ class InputFilesTest {
         assertThat(pin().files().getFirst().holders()).hasSize(1).doesNotContain(bad);
         List.of("a", "b").forEach(name -> broken.add(input.root.resolve(name).toString()));
         assertThatThrownBy(this::pin).hasMessageContainingAll("On a", "x.parquet", "disk gone");
+    }
+
+    @Test
+    void aCsvFileOfWhichNoHolderAnswersMayHaveGrown() throws IOException {
+        input.write("a/x.csv", "id\n1\n");
+        try (Catalog catalog = Catalog.onMachines(machines, 1, input.site, "/night", "/warehouse")) {
+            List<Source> sources = List.of(catalog.pin(Input.spec("x.csv")));
+            new Delivery(files, List.of()).requireFinished(sources);
+            machines.remove("a");
+            assertThatThrownBy(() -> new Delivery(files, List.of()).requireFinished(sources))
+                    .hasMessageContaining("No machine with x.csv");
+        }
+    }
+
+    @Test
+    void anExpectedFileThatAGlobNearlyMatchesIsNoMarker() throws IOException {
+        for (String name : List.of("a.csv", "b.CSV", "_DONE")) {
+            input.write(name, "id\n1\n");
+        }
+        Delivery delivery = new Delivery(
+                new InputFiles(input.root.toString(), input.site, new TreeMap<>()),
+                Stream.of("a.csv", "b.CSV", "_DONE")
+                        .map(name -> new ExpectedFile(name, null))
+                        .toList());
+        delivery.foresee(List.of(Input.spec("*.csv")));
+        assertThatThrownBy(() -> delivery.requireAsListed(List.of(input.pin("*.csv"))))
+                .hasMessageContaining("b.CSV would not be read")
+                .hasMessageNotContaining("_DONE");
     }
 
     private Store storeAt(String root, boolean published) {

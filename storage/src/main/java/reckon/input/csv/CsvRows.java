@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
@@ -20,6 +21,9 @@ import reckon.plan.Type;
 
 /** The good rows of a range of a CSV file. A bad one fails the scan with its line, or is left out as a reject. */
 final class CsvRows implements FileRows {
+    /** A line of a long note may have as many delimiters as a record. */
+    private static final int MOST_RECORDS_IN_A_REJECT = 2;
+
     private final CsvFile file;
     private final CsvDialect dialect;
     private final CsvFile.Text text;
@@ -49,7 +53,7 @@ final class CsvRows implements FileRows {
         this.file = file;
         this.dialect = dialect;
         this.wanted = wanted;
-        bad = storesRejects() ? rejected : this::fail;
+        bad = storesRejects() ? record -> reject(record, rejected) : this::fail;
         endsFile = range.end() == file.size();
         text = file.text(range);
         long start = range.start() == 0 ? text.skip(dialect.firstRecord()) : range.start();
@@ -72,6 +76,34 @@ final class CsvRows implements FileRows {
         }
     }
 
+    /** A bad line that casts doubt on others is no mere reject. */
+    private void reject(BadRecord record, Consumer<BadRecord> rejected) {
+        if (record.cause().equals(Records.OTHER_ORDER)) {
+            fail(record);
+        }
+        if (dialect.startsWithWords() && record.offset() == dialect.firstRecord()) {
+            fail(new BadRecord(
+                    record.offset(),
+                    record.column(),
+                    record.text(),
+                    record.cause() + ". It may be a header with none of the declared columns"));
+        }
+        long recordsInside = record.text()
+                .lines()
+                .skip(1)
+                .filter(line -> line.split(Pattern.quote(dialect.syntax().delimiter()), -1).length
+                        == dialect.columns().size())
+                .count();
+        if (recordsInside > MOST_RECORDS_IN_A_REJECT) {
+            fail(new BadRecord(
+                    record.offset(),
+                    record.column(),
+                    record.text(),
+                    record.cause() + ". It takes in " + recordsInside + " lines that may be records"));
+        }
+        rejected.accept(record);
+    }
+
     private boolean storesRejects() {
         return dialect.rules().rejects() != Rejects.FAIL;
     }
@@ -81,7 +113,7 @@ final class CsvRows implements FileRows {
         while (nextWindow()) {
             if (records.rows() > 0) {
                 windowsWithRows++;
-                ends.forgetLast();
+                ends.moveOn();
                 return records.rows();
             }
         }

@@ -103,9 +103,11 @@ public final class CsvSource {
             }
         }
         checkRelated(files, tables);
-        checkByPosition(files.stream()
-                .filter(file -> options.has("names") || file.dialect().skipped() != null)
-                .toList());
+        checkByPosition(
+                files.stream()
+                        .filter(file -> options.has("names") || file.dialect().skipped() != null)
+                        .toList(),
+                files.stream().anyMatch(file -> !file.ownNames().isEmpty()));
     }
 
     /** A file without a header goes by the declared order. If it is the exception, some header must have that order too. */
@@ -119,8 +121,7 @@ public final class CsvSource {
     }
 
     /** Where the pipeline names the columns by position, with names or by skipping the header. */
-    private static void checkByPosition(List<Example> files) {
-        boolean anyNames = files.stream().anyMatch(file -> !file.ownNames().isEmpty());
+    private static void checkByPosition(List<Example> files, boolean anyNames) {
         Map<Set<String>, Example> byNames = new HashMap<>();
         for (Example file : files) {
             if (anyNames && List.of().equals(file.dialect().skipped())) {

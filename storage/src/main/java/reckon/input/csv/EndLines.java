@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
+import reckon.plan.Lists;
 
 /** Finds what reports put at either end of a table, and whose fields may fit its columns: totals, dashes, units, notes. */
 final class EndLines {
@@ -40,6 +41,9 @@ final class EndLines {
     private List<Line> first = List.of();
     private List<Line> last = List.of();
 
+    /** The last lines before the window, if that has too few of its own. */
+    private List<Line> before = List.of();
+
     EndLines(CsvFile file, CsvDialect dialect, Records records) {
         this.file = file;
         this.dialect = dialect;
@@ -56,12 +60,23 @@ final class EndLines {
     /** Likewise of any window that may be the last, so this only keeps them. */
     void seeLast(int[] rows, int count) {
         if (count > 0 && rows[count - 1] >= records.rows() - LAST_RECORDS) {
-            last = lines(Math.max(0, records.rows() - NEIGHBOURS), records.rows(), rows, count);
+            keepLast(rows, count);
         }
     }
 
-    void forgetLast() {
+    /** To be called at each window with rows. */
+    void moveOn() {
+        before = records.rows() < NEIGHBOURS
+                ? last.subList(Math.max(0, last.size() + records.rows() - NEIGHBOURS), last.size())
+                : List.of();
         last = List.of();
+        if (!before.isEmpty()) {
+            keepLast(new int[0], 0);
+        }
+    }
+
+    private void keepLast(int[] passed, int count) {
+        last = Lists.join(before, lines(Math.max(0, records.rows() - NEIGHBOURS), records.rows(), passed, count));
     }
 
     private List<Line> lines(int from, int to, int[] passed, int count) {

@@ -12,6 +12,7 @@ import reckon.plan.ReckonException;
 /** The records of some text, a window at a time. Each has exactly the dialect's fields. */
 final class Records {
     static final int WINDOW_FIELDS = 1 << 17;
+    static final String OTHER_ORDER = "it repeats the header in another order";
     static final int MAX_HEAD_FIELDS = 1 << 22;
 
     /** In fields. Describing each line of a head that has only bad ones would take a gigabyte. */
@@ -150,9 +151,10 @@ final class Records {
                     + BadRecord.shown(line(from, text.position))
                     + (atTop ? ". If the table starts further down, give skip" : "");
         }
-        return header.mayStartWith(at(rows, 0)) && header.is(column -> at(rows, column))
-                ? "it repeats the header"
-                : null;
+        if (!header.mayStartWith(at(rows, 0)) || !header.is(column -> at(rows, column))) {
+            return null;
+        }
+        return header.hasItsOrder(column -> at(rows, column)) ? "it repeats the header" : OTHER_ORDER;
     }
 
     private Field at(int row, int column) {

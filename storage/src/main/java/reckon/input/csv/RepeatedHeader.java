@@ -54,6 +54,13 @@ final class RepeatedHeader {
                 : several && words && sorted(own).equals(sorted);
     }
 
+    /** Of a line that {@link #is} the header. */
+    boolean hasItsOrder(IntFunction<Field> fields) {
+        return IntStream.range(0, names.size())
+                .allMatch(i -> fields.apply(i).isMissing()
+                        || fields.apply(i).toString().equalsIgnoreCase(names.get(i)));
+    }
+
     private static List<String> sorted(List<String> texts) {
         return texts.stream()
                 .map(text -> text.toLowerCase(Locale.ROOT))

@@ -3,6 +3,7 @@ package reckon.input.csv;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -134,6 +135,9 @@ final class TableStart {
                             + ". To name a file's columns by position, give header = false and skip = 1");
         }
         checkNoRecordIsPassed(line, header);
+        if (!header && options.header().isEmpty()) {
+            checkPassedOrder(line);
+        }
         Syntax syntax = line.syntax();
         return new CsvDialect(
                 syntax.with(syntax.delimiter(), syntax.carriageReturns(), isPadded(line, header)),
@@ -145,18 +149,36 @@ final class TableStart {
                 options.rules());
     }
 
-    /** Null unless the last line that skip passes is as full as a header. */
+    /** Null unless the last line that skip passes is as full as a header, or a record. */
     private @Nullable List<String> skippedNames(Line first) {
         return Optional.of(options.skip())
                 .filter(skip -> skip > 0)
                 .flatMap(skip -> lines.split(lines.startOf(skip - 1), first.syntax()))
-                .filter(line -> line.fields().size() == first.fields().size()
-                        && line.fields().stream().noneMatch(String::isBlank))
-                .map(line -> line.fields().stream().anyMatch(PERIOD.negate().and(TableStart::isValue))
-                                && !hasWordAboveValues(line)
-                        ? List.<String>of()
-                        : line.fields())
+                .filter(line -> line.fields().size() == first.fields().size())
+                .filter(line -> isRecord(line) || line.fields().stream().noneMatch(String::isBlank))
+                .map(line -> isRecord(line) ? List.<String>of() : line.fields())
                 .orElse(null);
+    }
+
+    private boolean isRecord(Line line) {
+        return names.known(line.fields()) == 0
+                && line.fields().stream().anyMatch(TableStart::isValue)
+                && !hasWordAboveValues(line)
+                && !hasPeriodsAsNames(line);
+    }
+
+    /** A depot without the title loses its header to skip, and its records then go by position. */
+    private void checkPassedOrder(Line first) {
+        List<String> passed = Objects.requireNonNullElse(skippedNames(first), List.of());
+        boolean moved = IntStream.range(0, Math.min(passed.size(), names.given().size()))
+                .anyMatch(at -> names.known(List.of(passed.get(at))) > 0
+                        && names.known(List.of(passed.get(at), names.given().get(at))) > 1);
+        if (moved) {
+            throw lines.failure(
+                    first,
+                    "stands below a header that skip passes, and that has the columns in another order."
+                            + " Give all files the same title, or header = false to go by position");
+        }
     }
 
     /** The options header and skip hold for all files, and one depot may leave out its header or its title. */
