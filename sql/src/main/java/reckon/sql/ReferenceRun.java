@@ -148,7 +148,8 @@ public record ReferenceRun(
 
     private static String read(Session session, SourceSpec spec, List<String> globs, Path links) {
         String root = links.resolve(spec.published() ? "published" : "input") + "/";
-        String paths = Sql.list(globs.stream().map(glob -> root + glob).toList());
+        String paths =
+                Sql.list(globs.stream().distinct().map(glob -> root + glob).toList());
         SortedMap<String, String> options = new TreeMap<>(spec.options());
         String declared = spec.published() ? options.remove("columns") : null;
         if (declared != null
