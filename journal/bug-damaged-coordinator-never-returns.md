@@ -10,6 +10,7 @@ damaged snapshot or a lost first segment.
 **Fix.** One rule before the library starts: keep the snapshots that match their checksums, and the whole segments that go on from the
 latest without a gap. All else is set aside, and the member has an old disk. The three small files are checked too: the members against
 their entry in the log, the term against the log's last, and the label for its fields.
+A snapshot can also rot under a running leader, so the leader checks its own whenever it lets a member in, and takes a new one if need be.
 
 **Cost.** Each start reads its two snapshots once more.
 

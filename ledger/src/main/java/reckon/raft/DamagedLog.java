@@ -107,7 +107,7 @@ final class DamagedLog {
         return latest;
     }
 
-    private static boolean matchesChecksum(Path snapshot) {
+    static boolean matchesChecksum(Path snapshot) {
         try {
             return MD5FileUtil.computeMd5ForFile(snapshot.toFile())
                     .equals(MD5FileUtil.readStoredMd5ForFile(snapshot.toFile()));

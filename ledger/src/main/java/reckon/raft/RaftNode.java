@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
@@ -43,6 +44,7 @@ final class RaftNode implements AutoCloseable {
     private static final RaftGroupId GROUP =
             RaftGroupId.valueOf(UUID.fromString("7265636b-6f6e-4c65-6467-657200000001"));
 
+    private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration HAND_OVER_TIMEOUT = Duration.ofSeconds(3);
 
     private final Member self;
@@ -192,6 +194,17 @@ final class RaftNode implements AutoCloseable {
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build()));
+    }
+
+    /** A member that needs a snapshot which has rotted since it was taken would refuse it again and again. */
+    void renewSnapshotIfDamaged() {
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (snapshot != null
+                && !DamagedLog.matchesChecksum(snapshot.getFiles().getFirst().getPath())) {
+            LOG.warn("The ledger's snapshot is damaged, so a new one is taken");
+            var _ = call(() -> server.snapshotManagementAsync(SnapshotManagementRequest.newCreate(
+                    client, server.getId(), GROUP, CallId.getAndIncrement(), SNAPSHOT_TIMEOUT.toMillis(), 1)));
+        }
     }
 
     CompletableFuture<Void> handOver() {

@@ -226,6 +226,9 @@ public final class ReplicatedLedger implements AutoCloseable {
                         ? Leave.GRANTED
                         : Leave.NOT_A_MEMBER;
             }
+            if (leave == Leave.GRANTED) {
+                Thread.startVirtualThread(current::renewSnapshotIfDamaged);
+            }
             return new Answer(current.report(), leave);
         });
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -18,7 +19,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import reckon.ledger.Command;
 
 /** Whichever file of its folder is damaged, a member catches up by itself and then counts for a majority. */
-@Execution(ExecutionMode.CONCURRENT)
 class DamagedFolderTest {
     private static final String SNAPSHOT = "snapshot\\.[0-9_]+";
     private static final String OPEN_SEGMENT = "log_inprogress_.*";
@@ -37,6 +37,7 @@ class DamagedFolderTest {
 
     @ParameterizedTest
     @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
     void memberMendsItself(Damage damage) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).found()) {
             cluster.commit(new Command.StartSeries("early", 1));
@@ -67,6 +68,31 @@ class DamagedFolderTest {
                     .orElseThrow());
             cluster.assertSeriesEverywhere(Map.of("early", 1L, "late", 2L));
             assertThat(cluster.folder(victim)).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void leaderWhoseSnapshotHasRottedStillFillsAnEmptyMember() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 3).found()) {
+            cluster.commit(new Command.StartSeries("early", 1));
+            String first = cluster.leaderId();
+            cluster.await("a second term", () -> {
+                cluster.leader().handOver().exceptionally(_ -> null).join();
+                return !cluster.leaderId().equals(first);
+            });
+            cluster.assertSeriesEverywhere(Map.of("early", 1L));
+            cluster.stop(cluster.ids());
+            cluster.start(cluster.ids());
+            cluster.awaitVoting();
+
+            String wiped = cluster.followerIds().getFirst();
+            cluster.stop(wiped);
+            cluster.wipe(wiped);
+            flip(find(cluster.folder(cluster.leaderId()), SNAPSHOT), 20);
+            cluster.start(wiped);
+            cluster.awaitVoting();
+            cluster.assertSeriesEverywhere(Map.of("early", 1L));
         }
     }
 

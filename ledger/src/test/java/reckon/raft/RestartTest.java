@@ -19,7 +19,6 @@ import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 
 /** Members come back with current, old and empty disks. No acknowledged entry may be lost without the operator. */
-@Execution(ExecutionMode.CONCURRENT)
 class RestartTest {
     private static final Map<String, Long> BOTH = Map.of("early", 1L, "late", 2L);
 
@@ -47,6 +46,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void wipedMemberCatchesUpAndThenCountsForAMajority() throws Exception {
         cluster.stop(first);
         cluster.wipe(first);
@@ -60,6 +60,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void memberWhoseDiskFailsStopsAndThenPassesTheGateAgain() throws Exception {
         cluster.wipe(first);
         cluster.commit(new Command.StartSeries("late", 2));
@@ -70,6 +71,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void oldDiskDoesNotElectALaggingMember() throws Exception {
         commitOnLeaderAndFirstAlone();
         cluster.stop(leader, first);
@@ -87,6 +89,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void twoRestartTogetherOneOfThemWiped() throws Exception {
         cluster.commit(new Command.StartSeries("late", 2));
         cluster.stop(leader, first);
@@ -97,6 +100,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void twoEmptyDisksWaitForTheOperator() throws Exception {
         cluster.stop(first, second);
         cluster.wipe(first);
@@ -110,6 +114,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void memberThatMissedARecoveryGivesUpItsLog() throws Exception {
         String ledgerId = cluster.leader().read(LedgerView::ledgerId);
         commitOnLeaderAndFirstAlone();
@@ -135,6 +140,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void replacementJoinsAndTheReplacedMemberStaysOut() throws Exception {
         LedgerConfig old = cluster.config(first);
         cluster.stop(first);
@@ -160,6 +166,7 @@ class RestartTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void recoveryGoesOnFromAReplacementThatTheOthersOptionsDoNotName() throws Exception {
         List<LedgerConfig> stale = List.of(cluster.config(leader), cluster.config(second));
         cluster.stop(first);

@@ -20,7 +20,6 @@ import reckon.plan.Publication;
 import reckon.plan.Retention;
 
 /** No number that anyone has seen repeats, and no published file is lost, whatever is restored, lost or late. */
-@Execution(ExecutionMode.CONCURRENT)
 class CustodyTest {
     @TempDir
     Path root;
@@ -33,6 +32,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void backupThatIsRestoredUnderANewClusterStopsItUntilItIsRecovered() throws Exception {
         Path backup = root.resolve("backup");
         try (Keeper lost = Keeper.founding(root.resolve("lost"), backup)) {
@@ -51,6 +51,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void laterBackupOverARebuiltLedgersEntryIsNoticed() throws Exception {
         Path later = root.resolve("later");
         try (Keeper lost = Keeper.founding(root.resolve("lost"), later)) {
@@ -68,6 +69,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void foreignRunStopsAdmissionAndNeverTakesACommittedRunsKey() throws Exception {
         Path trial = root.resolve("trial-warehouse");
         try (Keeper other = Keeper.founding(root.resolve("trial"), trial)) {
@@ -90,6 +92,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted() throws Exception {
         try (Keeper forced = Keeper.resuming(root.resolve("lost"), warehouse)) {
             assertThat(forced.problem()).contains("not mounted");
@@ -101,6 +104,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void runsThatWaitForTheirTurnOutlastTheLedger() throws Exception {
         try (Keeper lost = founding("lost");
                 Publisher publisher = new Publisher(lost.services, lost.term)) {
@@ -127,6 +131,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void openRunDoesNotGoOnAfterARecoveryThatMayHaveLostItsEnd() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -144,6 +149,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
         Keeper deposed = founding("ledger");
         assertThat(deposed.problem()).isEmpty();
@@ -165,6 +171,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void voidRunIsNotFinishedByALaterLedgerAndKeepsItsNumbers() throws Exception {
         try (Keeper lost = founding("lost")) {
             assertThat(lost.problem()).isEmpty();
@@ -186,6 +193,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void damagedManifestHarmsOnlyItsOwnRun() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -209,6 +217,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void damagedLastEntryIsNamedAndCanBeGivenUp() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -221,6 +230,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void retiredRunThatABackupBringsBackIsRetiredAgain() throws Exception {
         try (Keeper keeper = founding("ledger");
                 Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.custody)) {
@@ -240,6 +250,7 @@ class CustodyTest {
     }
 
     @Test
+    @Execution(ExecutionMode.CONCURRENT)
     void warehouseThatTakesNoWritesIsStillInStep() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");

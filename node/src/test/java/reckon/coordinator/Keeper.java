@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import reckon.ledger.Command;
@@ -35,6 +36,9 @@ import reckon.warehouse.Warehouse;
 
 /** One term of a ledger of one member, with its {@link Custody} of a folder. Nothing happens unless a test asks for it. */
 final class Keeper implements AutoCloseable {
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 11_900));
+
     final Services services;
     final Majority majority;
     final MissingRuns missing = new MissingRuns();
@@ -154,7 +158,7 @@ final class Keeper implements AutoCloseable {
     private static int portIn(Path folder) throws IOException {
         Path note = folder.resolve("port");
         while (!Files.exists(note)) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 12_000);
+            int port = NEXT_PORT.getAndIncrement();
             try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
                 Files.writeString(note, Integer.toString(port));
             } catch (BindException taken) {
