@@ -26,6 +26,11 @@ final class Sizing {
     private static final double MEMORY_PER_PARTITION_BYTE = 10;
 
     private static final double MEMORY_PER_BROADCAST_BYTE = 6;
+    /** What a block takes at its producer and its consumer, even without rows. It cannot go to disk. */
+    private static final double BYTES_PER_BLOCK = 200;
+
+    private static final double BLOCKS_SHARE_OF_MEMORY = 0.02;
+
     private static final int MOST_TASKS = 50_000;
     private static final int MOST_FORCED_TASKS = 64;
 
@@ -48,7 +53,16 @@ final class Sizing {
         if (forMemory <= forSpeed) {
             return forSpeed;
         }
-        return (int) Math.min(MOST_TASKS, forMemory < slots ? forMemory : Math.ceil(forMemory / slots) * slots);
+        double wanted = forMemory < slots ? forMemory : Math.ceil(forMemory / slots) * slots;
+        return (int) Math.min(wanted, Math.max(forSpeed, mostPartitions()));
+    }
+
+    /**
+     * However high the estimate, the blocks of an exchange between two such stages fit. If it is right, tasks spill.
+     */
+    private int mostPartitions() {
+        double bytes = BLOCKS_SHARE_OF_MEMORY * slots * (double) options.cluster().memoryBytesPerSlot();
+        return wholeWaves(Math.min(MOST_TASKS, Math.sqrt(bytes / BYTES_PER_BLOCK)));
     }
 
     /**
