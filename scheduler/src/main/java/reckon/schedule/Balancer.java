@@ -4,6 +4,7 @@ import java.util.List;
 import reckon.plan.Lists;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Estimate;
+import reckon.schedule.policy.Retries;
 import reckon.schedule.policy.Speculation;
 import reckon.schedule.policy.StageTimes;
 import reckon.schedule.policy.WorkStealing;
@@ -45,7 +46,7 @@ final class Balancer {
             }
             if (isWorthMoving(attempt)) {
                 move(attempt);
-            } else if (attempt.equals(attempt.task.live.getLast())) {
+            } else if (attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
                         && speculation.hasRoom(live.getLast(), copies)) {

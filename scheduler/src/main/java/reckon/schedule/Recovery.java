@@ -41,7 +41,12 @@ final class Recovery {
         run.close(attempt, State.FAILED, cause);
         run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
         Kind kind = failure.kind();
-        if (!Retries.isOfTheMachine(kind) || task.unfit.contains(attempt.member)) {
+        if (kind == Kind.MEMORY) {
+            if (Retries.isTooLarge(++task.shortages) && task.live.isEmpty()) {
+                run.fail(kind, cause);
+                return;
+            }
+        } else if (!Retries.isOfTheMachine(kind) || task.unfit.contains(attempt.member)) {
             task.failures++;
         } else {
             task.unfit.add(attempt.member);

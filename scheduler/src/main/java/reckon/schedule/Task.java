@@ -59,6 +59,9 @@ final class Task {
     int excused;
 
     int failures;
+    /** Those of its attempts that lacked memory. */
+    int shortages;
+
     int losses;
 
     /** Workers whose own disk or input has failed it. */

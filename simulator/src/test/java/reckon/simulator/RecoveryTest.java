@@ -235,14 +235,31 @@ class RecoveryTest {
 
     @ParameterizedTest
     @EnumSource(names = {"DATA", "MEMORY", "TRANSIENT"})
-    void onlyTransientErrorsAreRetriedAndOnlyAFewTimes(Kind kind) {
+    void onlyErrorsThatMayPassAreRetriedAndOnlyAFewTimes(Kind kind) {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build());
         int[] tries = {0};
         night.simulation.taskFailure = job ->
                 job.stage() == 1 && job.task() == 5 && ++tries[0] > 0 ? new ReckonException(kind, "row 7") : null;
         assertThat(night.run().run.failures).singleElement().asString().contains(kind.name(), "row 7");
-        assertThat(tries[0]).isEqualTo(kind == Kind.TRANSIENT ? 5 : 1);
+        assertThat(tries[0]).isEqualTo(kind == Kind.TRANSIENT ? 5 : kind == Kind.MEMORY ? 2 : 1);
         night.simulation.checkScratchIsCollected();
+    }
+
+    @Test
+    void copiesThatLackMemoryLeaveTheTaskToItsFirstAttempt() {
+        var plan = new PlanBuilder();
+        plan.stage(6, 1);
+        Scenario night = scenario(plan.build());
+        night.faults.slowDown(night.machine(0), 30, Faults.FOR_GOOD);
+        List<Integer> tried = new ArrayList<>();
+        night.simulation.taskFailure = job -> {
+            boolean isCopy = tried.contains(job.task());
+            tried.add(job.task());
+            return isCopy ? new ReckonException(Kind.MEMORY, "no room") : null;
+        };
+
+        assertThat(night.run().run.failures).isEmpty();
+        assertThat(tried).as("six tasks, and two copies of the slow one").hasSize(8);
     }
 
     @Test

@@ -6,6 +6,9 @@ import reckon.plan.ReckonException.Kind;
 /** Whether and when a task that has failed runs again. */
 public final class Retries {
     private static final int MOST_FAILURES = 5;
+    /** A task shares its worker's heap with others, and another worker may have more. */
+    private static final int MOST_SHORTAGES = 2;
+
     private static final long FIRST_PAUSE_MILLIS = 100;
 
     private Retries() {}
@@ -13,6 +16,11 @@ public final class Retries {
     /** Such a failure says nothing of the task, the first time that it happens on a worker. */
     public static boolean isOfTheMachine(Kind kind) {
         return kind == Kind.DISK_FULL || kind == Kind.UNREADABLE;
+    }
+
+    /** Whether a task gets no new attempt, after so many have lacked memory. */
+    public static boolean isTooLarge(int shortages) {
+        return shortages >= MOST_SHORTAGES;
     }
 
     /**
@@ -27,8 +35,8 @@ public final class Retries {
             return OptionalLong.empty();
         }
         return switch (kind) {
-            case USAGE, DATA, MEMORY -> OptionalLong.empty();
-            case DISK_FULL -> OptionalLong.of(0);
+            case USAGE, DATA -> OptionalLong.empty();
+            case DISK_FULL, MEMORY -> OptionalLong.of(0);
             case TRANSIENT, UNREADABLE ->
                 OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
         };

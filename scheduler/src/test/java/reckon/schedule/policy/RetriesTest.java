@@ -17,7 +17,7 @@ class RetriesTest {
 
     @Test
     void whatWouldFailAnywhereIsNot() {
-        for (Kind kind : new Kind[] {Kind.USAGE, Kind.DATA, Kind.MEMORY}) {
+        for (Kind kind : new Kind[] {Kind.USAGE, Kind.DATA}) {
             assertThat(Retries.pauseMillis(kind, 1)).isEmpty();
         }
         assertThat(Retries.pauseMillis(Kind.DISK_FULL, 4)).hasValue(0);
