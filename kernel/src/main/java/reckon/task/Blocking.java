@@ -31,10 +31,7 @@ record Blocking(
         List<RowFilter> filters,
         List<Column> wanted) {
     private static final int LEAST_BATCH_ROWS = 1024;
-    private static final int PARTS = 16;
     private static final int SPLITS = 2;
-    /** So that each part's pieces are worth a write. */
-    private static final int SPLIT_BATCH_ROWS = 1 << 14;
 
     BatchStream run(Operators below) {
         Rel input = rel.inputs().getFirst();
@@ -64,7 +61,7 @@ record Blocking(
             if (!share.demand(operator.neededBytes())) {
                 BatchStream all = Streams.followedBy(Streams.atEnd(operator.giveUp(), share::release), rows);
                 // When the operators around this one have taken the memory, no part would be small enough.
-                boolean hasRoom = share.availableBytes() > task.budget().limitBytes() / PARTS;
+                boolean hasRoom = share.availableBytes() > task.budget().limitBytes() / KeyParts.COUNT;
                 return splitsLeft > 0 && hasRoom ? runInParts(all, splitsLeft) : runInDuckDb(all);
             }
         }
@@ -91,32 +88,11 @@ record Blocking(
 
     private BatchStream runInParts(BatchStream rows, int splitsLeft) {
         Canonical canonical = new Canonical(keys, rel.inputs().getFirst().columns());
-        List<HeldRows> parts = new ArrayList<>();
-        for (int part = 0; part < PARTS; part++) {
-            parts.add(task.hold());
-        }
-        Streams.forEach(
-                Batches.coalesce(rows, SPLIT_BATCH_ROWS),
-                batch -> scatter(batch, Hashes.ofRows(canonical.of(batch)), splitsLeft, parts));
+        List<HeldRows> parts = KeyParts.split(task, rows, canonical, splitsLeft);
         long allRows = parts.stream().mapToLong(HeldRows::rows).sum();
         return Streams.concatenate(parts.stream()
                 .<Supplier<BatchStream>>map(part -> () -> run(
                         operators.get(), task.whileWanted(part.take()), part.rows() > allRows / 2 ? 0 : splitsLeft - 1))
                 .toList());
-    }
-
-    /** The exchange and every earlier split have used the same hashes, so each split mixes them anew. */
-    private static void scatter(Batch batch, long[] hashes, int salt, List<HeldRows> parts) {
-        int[][] positions = new int[PARTS][hashes.length];
-        int[] counts = new int[PARTS];
-        for (int row = 0; row < hashes.length; row++) {
-            int part = Hashes.partition(Hashes.mix(hashes[row] + salt), PARTS);
-            positions[part][counts[part]++] = row;
-        }
-        for (int part = 0; part < PARTS; part++) {
-            if (counts[part] > 0) {
-                parts.get(part).addOnDisk(Batches.keep(batch, positions[part], counts[part]));
-            }
-        }
     }
 }

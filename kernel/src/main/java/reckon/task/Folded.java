@@ -120,7 +120,7 @@ sealed interface Folded {
             case Rel.Aggregate aggregate ->
                 new Groups(new Aggregation(aggregate, fold.input().columns()));
             case Rel.Window window -> new Unsorted(new Window(window));
-            case Rel.Join join -> new Unindexed(join, new BatchBuffer());
+            case Rel.Join join when Joins.supports(join) -> new Unindexed(join, new BatchBuffer());
             default -> null;
         };
     }

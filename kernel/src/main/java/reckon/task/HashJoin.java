@@ -11,6 +11,7 @@ import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Deferred;
 import reckon.columns.KeyTable;
+import reckon.columns.RowSizes;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.plan.Column;
@@ -21,6 +22,8 @@ import reckon.plan.Rel.JoinKind;
 /** Probes a {@link JoinTable} with the left rows. Where each of them has one match, their columns are not copied. */
 final class HashJoin implements BatchStream {
     private static final int MATCHES_PER_BATCH = 8192;
+    /** Of the values that are copied for one batch, unless it has only one row. */
+    private static final long BYTES_PER_BATCH = 4 << 20;
 
     private final JoinKind kind;
     private final JoinTable table;
@@ -39,6 +42,7 @@ final class HashJoin implements BatchStream {
     private Batch probes = new Batch(0, List.of());
     private int[] matches = new int[0];
     private int position;
+    private long widestBytes;
 
     HashJoin(Rel.Join join, JoinTable table, BatchStream left, List<Column> leftLayout, List<Column> wanted) {
         this.kind = join.kind();
@@ -77,13 +81,18 @@ final class HashJoin implements BatchStream {
                 matches = find(keys.of(batch));
                 probes = Batches.pick(batch, leftKept);
                 position = 0;
+                widestBytes = needsSeveralBatches() ? RowSizes.widest(probes) + table.widestRowBytes() : 0;
             }
-            boolean repeatsRows = !table.keys().isUnique() && (kind == JoinKind.INNER || kind == JoinKind.LEFT);
-            Batch joined = repeatsRows ? someMatches() : wholeBatch();
+            Batch joined = needsSeveralBatches() ? someMatches() : wholeBatch();
             if (joined.rows() > 0) {
                 return Batches.pick(joined, outputOrder);
             }
         }
+    }
+
+    private boolean needsSeveralBatches() {
+        return (kind == JoinKind.INNER || kind == JoinKind.LEFT)
+                && (!table.keys().isUnique() || table.widestRowBytes() * matches.length > BYTES_PER_BATCH);
     }
 
     private int[] find(Batch canonicalKeys) {
@@ -136,11 +145,14 @@ final class HashJoin implements BatchStream {
         int[] leftRows = new int[MATCHES_PER_BATCH];
         int[] rightRows = new int[MATCHES_PER_BATCH];
         int count = 0;
-        while (position < matches.length && count < MATCHES_PER_BATCH) {
+        boolean isWide = widestBytes * MATCHES_PER_BATCH > BYTES_PER_BATCH;
+        long bytes = 0;
+        while (position < matches.length && count < MATCHES_PER_BATCH && bytes < BYTES_PER_BATCH) {
             int match = matches[position];
             if (match != KeyTable.NONE || kind == JoinKind.LEFT) {
                 leftRows[count] = position;
                 rightRows[count++] = match;
+                bytes += isWide ? RowSizes.of(probes, position) + RowSizes.of(rightKept, Math.max(0, match)) : 0;
             }
             matches[position] = match == KeyTable.NONE ? match : table.keys().next(match);
             if (matches[position] == KeyTable.NONE) {

@@ -6,6 +6,7 @@ import reckon.columns.Batch;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.KeyTable;
+import reckon.columns.RowSizes;
 import reckon.columns.Vector;
 import reckon.plan.Column;
 import reckon.plan.Lists;
@@ -15,7 +16,11 @@ import reckon.plan.Lists;
  *
  * @param layout may lack the keys, whose values are then those of the left rows that match
  */
-record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
+record JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans, long widestRowBytes) {
+    private JoinTable(Batch rows, List<Column> layout, KeyIndex keys, List<Span> spans) {
+        this(rows, layout, keys, spans, RowSizes.widest(rows));
+    }
+
     /** The least and greatest canonical value of a key column. It is all values, unless they are 64 bits and none is NULL. */
     record Span(long least, long greatest) {
         static Span of(Vector column, int rows) {

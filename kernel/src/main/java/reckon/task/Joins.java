@@ -15,7 +15,7 @@ import reckon.plan.Rel.JoinKey;
 
 /**
  * Joins on equal keys, in Java while the right side fits in memory. The left side's other columns then never cross into
- * DuckDB, and a broadcast side is built once for all of a worker's tasks.
+ * DuckDB, and a broadcast side is built once for all of a worker's tasks. Any other join is a {@link SqlJoin}.
  */
 final class Joins {
     private final Task task;
@@ -42,6 +42,13 @@ final class Joins {
     }
 
     BatchStream open(Rel.Join join, List<Column> wanted) {
+        if (!supports(join)) {
+            List<Column> needed = Layouts.union(wanted, join.condition().reads());
+            List<Column> left = Layouts.only(join.left().columns(), Layouts.union(needed, join.leftKeys()));
+            List<Column> right = Layouts.only(join.right().columns(), Layouts.union(needed, join.rightKeys()));
+            return inSql(join, left, right, wanted)
+                    .run(operators.open(join.left(), left), operators.open(join.right(), right));
+        }
         if (!join.condition().equals(Expr.Literal.TRUE)) {
             Rel matches = new Rel.Join(join.kind(), join.left(), join.right(), join.keys(), Expr.Literal.TRUE, null);
             return operators.open(new Rel.Filter(matches, join.condition()), wanted);
@@ -62,14 +69,19 @@ final class Joins {
                     : operators.open(join.left(), leftLayout);
             return Streams.atEnd(new HashJoin(join, table.get(), left, leftLayout, wanted), build.share::release);
         }
-        Rel narrow = new Rel.Join(
+        return inSql(join, leftLayout, build.layout, wanted)
+                .run(operators.open(join.left(), leftLayout), build.allRows());
+    }
+
+    private SqlJoin inSql(Rel.Join join, List<Column> left, List<Column> right, List<Column> wanted) {
+        Rel.Join narrow = new Rel.Join(
                 join.kind(),
-                new Rel.Values(leftLayout, List.of()),
-                new Rel.Values(build.layout, List.of()),
+                new Rel.Values(left, List.of()),
+                new Rel.Values(right, List.of()),
                 join.keys(),
                 join.condition(),
                 join.mark());
-        return sql.runAlone(narrow, List.of(operators.open(join.left(), leftLayout), build.allRows()), wanted);
+        return new SqlJoin(task, sql, narrow, wanted);
     }
 
     private Build build(Rel.Join join, List<Column> layout) {

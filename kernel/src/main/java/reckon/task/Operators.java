@@ -33,9 +33,12 @@ final class Operators {
         this.joins = new Joins(task, this, sql);
     }
 
-    /** Some of the operator's columns, in the order given. Nothing happens before the first batch is asked for. */
+    /**
+     * Some of the operator's columns, in the order given. Nothing happens before the first batch is asked for, and a
+     * cancelled attempt ends at the next.
+     */
     BatchStream open(Rel rel, List<Column> wanted) {
-        return Streams.lazy(() -> SqlOperators.runs(rel) ? sql.run(rel, wanted) : start(rel, wanted));
+        return task.whileWanted(Streams.lazy(() -> SqlOperators.runs(rel) ? sql.run(rel, wanted) : start(rel, wanted)));
     }
 
     BatchStream open(Rel rel) {
@@ -93,14 +96,13 @@ final class Operators {
 
     private BatchStream receive(Rel.Receive receive, List<Column> wanted) {
         int[] positions = Batches.positions(wanted, receive.columns());
-        return task.whileWanted(Folded.rowsOf(attempt.ports().receive(receive.edge()), positions));
+        return Folded.rowsOf(attempt.ports().receive(receive.edge()), positions);
     }
 
     private BatchStream read(Rel.Read read, List<Column> wanted) {
         return task.steps().isInlined(task.steps().named(read.step()))
                 ? selections.open(read, List.of(), wanted)
-                : task.whileWanted(
-                        task.steps().read(read.step(), Layouts.corresponding(wanted, read.columns(), read.origins())));
+                : task.steps().read(read.step(), Layouts.corresponding(wanted, read.columns(), read.origins()));
     }
 
     private BatchStream project(Rel.Project project, List<Column> wanted) {

@@ -70,6 +70,10 @@ final class Slot {
         }
     }
 
+    long duckBytes() {
+        return duckBytes;
+    }
+
     Path scratch() {
         try {
             return Files.createDirectories(scratch);

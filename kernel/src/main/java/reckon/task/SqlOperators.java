@@ -28,7 +28,7 @@ final class SqlOperators {
             case Rel.Aggregate r -> !Aggregation.supports(r) || belongsToQuery(r.input());
             case Rel.Filter r -> runs(r.input());
             case Rel.Project r -> runs(r.input());
-            case Rel.Join r -> !Joins.supports(r);
+            case Rel.Join _ -> false;
             case Rel.Window r -> !Window.supports(r);
             case Rel.Scan _, Rel.Receive _, Rel.Read _, Rel.Union _, Rel.Dedup _, Rel.Numbering _ -> false;
             case Rel.AssignRange _, Rel.Sample _, Rel.Sieve _, Rel.SieveBits _, Rel.Opaque _ -> false;

@@ -55,6 +55,11 @@ final class Streams {
 
     static BatchStream concatenate(List<Supplier<BatchStream>> parts) {
         Queue<Supplier<BatchStream>> left = new ArrayDeque<>(parts);
+        return flatten(() -> left.isEmpty() ? null : left.remove().get());
+    }
+
+    /** @param parts is asked for the next when one has ended, and gives null when there is none */
+    static BatchStream flatten(Supplier<@Nullable BatchStream> parts) {
         return new BatchStream() {
             private @Nullable BatchStream current;
 
@@ -62,11 +67,12 @@ final class Streams {
             public @Nullable Batch next() {
                 Batch batch = current == null ? null : current.next();
                 while (batch == null) {
+                    // The part that has ended must not stay in memory while the next is made.
                     current = null;
-                    if (left.isEmpty()) {
+                    current = parts.get();
+                    if (current == null) {
                         return null;
                     }
-                    current = left.remove().get();
                     batch = current.next();
                 }
                 return batch;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
+import reckon.columns.RowSizes;
 import reckon.columns.Vector;
 import reckon.duck.Database;
 import reckon.duck.Input;
@@ -40,7 +41,7 @@ public final class TableFiles {
         }
         Path folder = file.toAbsolutePath().resolveSibling("");
         try (Database database = Database.open(Databases.Settings.reading(List.of(folder)))) {
-            copy(database, table, () -> null, file);
+            copy(database, table, () -> null, file, 1);
         }
     }
 
@@ -71,7 +72,7 @@ public final class TableFiles {
             throws IOException {
         Path draft = slot.scratch().resolve("table.parquet");
         try {
-            long count = copy(slot.database(), table, rows, draft);
+            long count = copy(slot.database(), table, rows, draft, slot.duckBytes() / 8);
             Files.move(draft, file);
             return count;
         } finally {
@@ -79,7 +80,7 @@ public final class TableFiles {
         }
     }
 
-    private static long copy(Database database, StagePlan.Table table, BatchStream rows, Path file) {
+    private static long copy(Database database, StagePlan.Table table, BatchStream rows, Path file, long rowGroupBytes) {
         List<Column> columns = table.columns();
         List<String> names =
                 IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
@@ -96,9 +97,12 @@ public final class TableFiles {
                 .orElse("");
         String sql = "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO "
                 + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false"
+ + ", PRESERVE_ORDER false, ROW_GROUP_SIZE_BYTES " + rowGroupBytes
                 + footer + ")";
         List<Type> count = List.of(Type.BIGINT);
-        BatchStream result = database.prepare(sql, count, List.of(Input.once(names, Streams.types(columns), rows)));
+        // A row group can end only between two batches.
+        BatchStream small = RowSizes.cut(rows, rowGroupBytes / 4);
+        BatchStream result = database.prepare(sql, count, List.of(Input.once(names, Streams.types(columns), small)));
         return ((Vector.Longs) Batches.collect(result, count).vector(0)).values()[0];
     }
 }

@@ -20,6 +20,7 @@ final class Task implements AutoCloseable {
     private final Attempt attempt;
     private final Slot slot;
     private final MemoryBudget budget;
+    private final JoinRoom joinRoom;
     private final Sharing sharing;
     private final Steps steps;
     /** Each with the index of its source. */
@@ -32,6 +33,8 @@ final class Task implements AutoCloseable {
         this.attempt = attempt;
         this.slot = slot;
         this.budget = budget;
+        // A join's rows pass through the heap, and the operators around it need some of DuckDB's memory.
+        this.joinRoom = new JoinRoom(Math.min(budget.limitBytes(), slot.duckBytes() * 2 / 3));
         this.steps = new Steps(attempt.stage());
         this.sharing = new Sharing(attempt, steps, broadcasts);
         slot.begin(attempt);
@@ -47,6 +50,10 @@ final class Task implements AutoCloseable {
 
     MemoryBudget budget() {
         return budget;
+    }
+
+    JoinRoom joinRoom() {
+        return joinRoom;
     }
 
     Sharing sharing() {

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -203,6 +204,22 @@ class KernelTest {
                 "cancelled",
                 () -> runAlone(
                         plans.stage(1, plans.write("count", count)), () -> System.nanoTime() > cancelNanos, () -> {}));
+    }
+
+    /** The join has read all of its input long before the aggregate has had all of its pairs. */
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCancelledAttemptEndsBetweenTwoJavaOperators() {
+        Rel pairs = join(plans.generate(2000, "0", BIGINT), plans.generate(100_000, "0", BIGINT));
+        pairs = join(pairs, plans.generate(100_000, "0", BIGINT));
+        Rel count = new Rel.Aggregate(pairs, List.of(), List.of(AggregateCall.of(plans.column(BIGINT), "count_star")));
+        AtomicInteger looks = new AtomicInteger();
+
+        assertFails(
+                Kind.TRANSIENT,
+                "cancelled",
+                () -> runAlone(
+                        plans.stage(1, plans.write("count", count)), () -> looks.incrementAndGet() > 5000, () -> {}));
     }
 
     @Test
