@@ -106,7 +106,7 @@ final class Decisions implements AutoCloseable {
         Thread.ofPlatform().name("commit").daemon().start(() -> {
             try {
                 long startMillis = System.currentTimeMillis();
-                List<TaskReport.OutputFile> files = filesOf(active, reports);
+                List<TaskReport.OutputFile> files = patiently(() -> filesOf(active, reports));
                 var looking = Parallel.start("confirm", () -> publisher.confirm(runId, files));
                 Command.Publish publish = publication(active, reports, files, work);
                 // The record of the input may have taken long, and then the files are looked for again.
@@ -232,14 +232,17 @@ final class Decisions implements AutoCloseable {
     }
 
     /** All the work is done, so it is worth waiting for a store or a machine that is away. */
-    private @Nullable Night patiently(Supplier<@Nullable Night> work) {
+    private <T extends @Nullable Object> T patiently(Supplier<T> work) {
         long giveUp = System.nanoTime() + LONGEST_OUTAGE.toNanos();
-        while (true) {
+        for (int tries = 1; ; tries++) {
             try {
                 return work.get();
             } catch (ReckonException e) {
                 if (e.kind() != ReckonException.Kind.TRANSIENT || closed || System.nanoTime() - giveUp > 0) {
                     throw e;
+                }
+                if (tries == 1) {
+                    LOG.warn("A commit waits: {}", e.getMessage());
                 }
                 LockSupport.parkNanos(RETRY.toNanos());
             }
