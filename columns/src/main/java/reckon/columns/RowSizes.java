@@ -72,7 +72,7 @@ public final class RowSizes {
     }
 
     private static long of(Vector vector, int from, int to) {
-        long rows = to - from;
+        long rows = (long) to - from;
         return switch (vector) {
             case Vector.Longs _ -> Long.BYTES * rows;
             case Vector.Wides _ -> 2 * Long.BYTES * rows;

@@ -1,6 +1,5 @@
 package reckon.task;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import reckon.columns.Batch;
@@ -8,7 +7,6 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Deferred;
-import reckon.columns.Hashes;
 import reckon.columns.RowFilter;
 import reckon.operators.BlockingOperator;
 import reckon.operators.Dedup;

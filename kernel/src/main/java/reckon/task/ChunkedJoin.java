@@ -118,7 +118,8 @@ final class ChunkedJoin {
     }
 
     private BatchStream query(JoinKind kind, BatchStream chunk, List<Column> wanted) {
-        List<Column> needed = Layouts.union(Layouts.union(wanted, join.leftKeys()), join.condition().reads());
+        List<Column> needed = Layouts.union(
+                Layouts.union(wanted, join.leftKeys()), join.condition().reads());
         List<Column> leftLayout = Layouts.only(heldLayout(), needed);
         Rel one = new Rel.Join(
                 kind,
@@ -137,7 +138,8 @@ final class ChunkedJoin {
                 int number = number(batch, 0, row);
                 if (join.kind() == JoinKind.SINGLE && matched.get(number)) {
                     throw new ReckonException(
-                            ReckonException.Kind.DATA, "More than one row returned by a subquery used as an expression");
+                            ReckonException.Kind.DATA,
+                            "More than one row returned by a subquery used as an expression");
                 }
                 matched.set(number);
             }

@@ -2,7 +2,9 @@ package reckon.task;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.warehouse.Staging;
 
@@ -12,7 +14,18 @@ import reckon.warehouse.Staging;
  * @param report without the files
  */
 public record Computed(TaskReport report, List<Written> files) implements AutoCloseable {
-    public record Written(Staging.File file, long rows) {}
+    /** @param checksum the CRC32C of the bytes on their way to the disk */
+    public record Written(Staging.File file, long rows, int checksum) {
+        TaskReport.OutputFile store(BooleanSupplier mayRepeat) {
+            TaskReport.OutputFile stored = file.finish(rows, mayRepeat);
+            if (!Objects.equals(stored.checksum(), checksum)) {
+                throw new ReckonException(
+                        ReckonException.Kind.TRANSIENT,
+                        file.path() + " does not hold what was written to it. Check that disk.");
+            }
+            return stored;
+        }
+    }
 
     /**
      * Syncs or uploads the files, and returns the whole report. It blocks, and any thread may call it.
@@ -22,7 +35,7 @@ public record Computed(TaskReport report, List<Written> files) implements AutoCl
     public TaskReport store(BooleanSupplier mayRepeat) {
         try (this) {
             List<TaskReport.OutputFile> stored = new ArrayList<>();
-            files.forEach(written -> stored.add(written.file().finish(written.rows(), mayRepeat)));
+            files.forEach(written -> stored.add(written.store(mayRepeat)));
             return report.withFiles(stored);
         }
     }

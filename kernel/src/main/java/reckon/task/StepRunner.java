@@ -137,6 +137,6 @@ final class StepRunner {
                 staging.create(name, task.attempt().name(), task.attempt().task());
         created.add(file);
         BatchStream all = Streams.followedBy(Batches.stream(List.of(first)), rows);
-        files.add(new Computed.Written(file, TableFiles.write(task, table, all, file.path())));
+        files.add(TableFiles.write(task, table, all, file));
     }
 }

@@ -8,6 +8,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
@@ -24,6 +26,7 @@ import reckon.plan.Type;
 import reckon.sql.Databases;
 import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
+import reckon.warehouse.Staging;
 
 /** Writes the Parquet files of output tables. They are closed, but not synced. */
 public final class TableFiles {
@@ -32,8 +35,8 @@ public final class TableFiles {
     /** The file that stands for a table without rows: it has only the schema. */
     public static void writeEmpty(StagePlan.Table table, Path file) {
         if (ParquetWriter.supports(table.columns())) {
-            try {
-                writeFlat(table, () -> null, file, 0);
+            try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+                writeFlat(table, () -> null, out, 0);
                 return;
             } catch (IOException e) {
                 throw ReckonException.of("write " + file, e);
@@ -45,42 +48,36 @@ public final class TableFiles {
         }
     }
 
-    /** Returns the number of rows. */
-    static long write(Task task, StagePlan.Table table, BatchStream rows, Path file) {
-        try {
-            return ParquetWriter.supports(table.columns())
-                    ? writeFlat(table, rows, file, task.budget().limitBytes() / 8)
-                    : copyThroughScratch(task.slot(), table, rows, file);
+    static Computed.Written write(Task task, StagePlan.Table table, BatchStream rows, Staging.File file) {
+        try (CheckedOutputStream out = new CheckedOutputStream(
+                Files.newOutputStream(file.path(), StandardOpenOption.CREATE_NEW), new CRC32C())) {
+            long count = ParquetWriter.supports(table.columns())
+                    ? writeFlat(table, rows, out, task.budget().limitBytes() / 8)
+                    : copyThroughPipe(task.slot(), table, rows, out);
+            return new Computed.Written(file, count, (int) out.getChecksum().getValue());
         } catch (IOException e) {
-            throw ReckonException.of("write " + file, e);
+            throw ReckonException.of("write " + file.path(), e);
         }
     }
 
-    private static long writeFlat(StagePlan.Table table, BatchStream rows, Path file, long bufferBytes)
+    private static long writeFlat(StagePlan.Table table, BatchStream rows, OutputStream out, long bufferBytes)
             throws IOException {
-        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
-            ParquetWriter writer = new ParquetWriter(table.columns(), out, bufferBytes);
-            for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-                writer.add(batch);
-            }
-            return writer.finish();
+        ParquetWriter writer = new ParquetWriter(table.columns(), out, bufferBytes);
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+            writer.add(batch);
         }
+        return writer.finish();
     }
 
     /** The slot's database outlives runs, so it is not allowed into any run's staging folder. */
-    private static long copyThroughScratch(Slot slot, StagePlan.Table table, BatchStream rows, Path file)
+    private static long copyThroughPipe(Slot slot, StagePlan.Table table, BatchStream rows, OutputStream out)
             throws IOException {
-        Path draft = slot.scratch().resolve("table.parquet");
-        try {
-            long count = copy(slot.database(), table, rows, draft, slot.duckBytes() / 8);
-            Files.move(draft, file);
-            return count;
-        } finally {
-            Files.deleteIfExists(draft);
-        }
+        Path pipe = slot.scratch().resolve("table.pipe");
+        return NamedPipe.through(pipe, out, () -> copy(slot.database(), table, rows, pipe, slot.duckBytes() / 8));
     }
 
-    private static long copy(Database database, StagePlan.Table table, BatchStream rows, Path file, long rowGroupBytes) {
+    private static long copy(
+            Database database, StagePlan.Table table, BatchStream rows, Path file, long rowGroupBytes) {
         List<Column> columns = table.columns();
         List<String> names =
                 IntStream.range(0, columns.size()).mapToObj(i -> "c" + i).toList();
@@ -97,7 +94,7 @@ public final class TableFiles {
                 .orElse("");
         String sql = "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO "
                 + Sql.literal(file.toAbsolutePath().normalize().toString()) + " (FORMAT parquet, USE_TMP_FILE false"
- + ", PRESERVE_ORDER false, ROW_GROUP_SIZE_BYTES " + rowGroupBytes
+                + ", PRESERVE_ORDER false, ROW_GROUP_SIZE_BYTES " + rowGroupBytes
                 + footer + ")";
         List<Type> count = List.of(Type.BIGINT);
         // A row group can end only between two batches.

@@ -52,7 +52,10 @@ class LargeJoinsTest {
         Rel right = plans.generate(3000, "[0, NULL, i][i % 3 + 1], nullif(i, 9), [i]", BIGINT, BIGINT, array);
         Expr next = new Expr.Compare(
                 Expr.Comparison.LESS,
-                Expr.call("abs", BIGINT, Expr.call("-", BIGINT, at(left, 1).ref(), at(right, 1).ref())),
+                Expr.call(
+                        "abs",
+                        BIGINT,
+                        Expr.call("-", BIGINT, at(left, 1).ref(), at(right, 1).ref())),
                 Expr.bigint(9));
         for (Rel.Join join : List.of(
                 join(kind, left, right, List.of(key(left, right, true)), next),
@@ -84,7 +87,8 @@ class LargeJoinsTest {
                 List.of(),
                 List.of(
                         AggregateCall.of(plans.column(BIGINT), "count_star"),
-                        AggregateCall.of(plans.column(VARCHAR), "max", at(right, 1).ref())));
+                        AggregateCall.of(
+                                plans.column(VARCHAR), "max", at(right, 1).ref())));
 
         assertThat(run(totals, SMALL)).isEqualTo(Plans.expected(totals));
     }
@@ -125,7 +129,8 @@ class LargeJoinsTest {
     }
 
     private Rel single(Rel left, Rel right) {
-        Expr equal = new Expr.Compare(Expr.Comparison.EQUAL, at(left, 1).ref(), at(right, 1).ref());
+        Expr equal = new Expr.Compare(
+                Expr.Comparison.EQUAL, at(left, 1).ref(), at(right, 1).ref());
         return join(JoinKind.SINGLE, left, right, List.of(key(left, right, false)), equal);
     }
 

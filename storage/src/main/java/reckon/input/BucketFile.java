@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.input.fetch.Prefetch;
 import reckon.input.fetch.Window;
@@ -24,7 +25,7 @@ final class BucketFile implements OpenFile {
     private final String version;
     private final long size;
     private final Window window;
-    private final List<Path> copies = new ArrayList<>();
+    private final List<SparseCopy> copies = new ArrayList<>();
     private @Nullable Prefetch foreseen;
     private long nearStart;
     private byte[] near = {};
@@ -102,16 +103,21 @@ final class BucketFile implements OpenFile {
 
     @Override
     public Path localPath(List<ByteRange> ranges) {
-        Path copy = Scratch.newPath(".object");
+        SparseCopy copy = new SparseCopy();
         copies.add(copy);
         List<ByteRange> merged = ByteRange.merged(ranges, size);
 
         // The scan's own window may be full of later files.
         try (OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
             source.foresee(merged.stream().map(List::of).toList());
-            SparseCopy.write(source, merged, copy);
-            return copy;
+            copy.write(source, merged);
+            return copy.path;
         }
+    }
+
+    @Override
+    public Optional<SparseCopy> copyAt(Path localPath) {
+        return copies.stream().filter(copy -> copy.path.equals(localPath)).findFirst();
     }
 
     @Override
@@ -120,6 +126,6 @@ final class BucketFile implements OpenFile {
     @Override
     public void close() {
         forget();
-        copies.forEach(Scratch::delete);
+        copies.forEach(copy -> Scratch.delete(copy.path));
     }
 }

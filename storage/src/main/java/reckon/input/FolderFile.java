@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.parquet.ByteRange;
 
@@ -87,6 +88,11 @@ final class FolderFile implements OpenFile {
     @Override
     public boolean isLocal() {
         return true;
+    }
+
+    @Override
+    public Optional<SparseCopy> copyAt(Path localPath) {
+        return Optional.empty();
     }
 
     @Override

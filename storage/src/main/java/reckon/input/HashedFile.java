@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import reckon.parquet.ByteRange;
 import reckon.plan.night.FileRead;
 
@@ -95,6 +96,11 @@ final class HashedFile implements OpenFile {
     @Override
     public void bypassCache() {
         file.bypassCache();
+    }
+
+    @Override
+    public Optional<SparseCopy> copyAt(Path localPath) {
+        return file.copyAt(localPath);
     }
 
     @Override

@@ -2,6 +2,7 @@ package reckon.input;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 
@@ -31,8 +32,11 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** A file for DuckDB that has at least these ranges, until this one is closed. */
     Path localPath(List<ByteRange> ranges);
 
-    /** Whether {@link #localPath} is the file itself. Otherwise it is a {@link SparseCopy}, which the caller may change. */
+    /** Whether {@link #localPath} is the file itself. */
     boolean isLocal();
+
+    /** The copy that a {@link #localPath} is, unless this file is local. The caller may change it. */
+    Optional<SparseCopy> copyAt(Path localPath);
 
     /** Throws if what was read so far may have come from another version. */
     void checkUnchanged();

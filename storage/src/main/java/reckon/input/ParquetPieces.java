@@ -89,18 +89,21 @@ final class ParquetPieces implements Pieces {
         List<RowGroup> groups = footer.groups().subList(first, end);
         List<ParquetColumn> columns = wanted.stream().map(this::columnOf).toList();
         Path path = localPath(first, end, columns);
-        try (LocalCopy copy = new LocalCopy(path, file.size())) {
-            Checksums.verify(copy, groups, columns, workspace);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return queries.query(
-                "SELECT "
-                        + Sql.commas(
-                                wanted,
-                                column -> converted(column, groups.getFirst().calendar())) + " FROM "
-                        + table(path, first, end, Conversion.READER_OPTIONS),
-                wanted.stream().map(StoredColumn::type).toList());
+        return new CopiedRows(file.copyAt(path).orElse(null), () -> {
+            try (LocalCopy copy = new LocalCopy(path, file.size())) {
+                Checksums.verify(copy, groups, columns, workspace);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return queries.query(
+                    "SELECT "
+                            + Sql.commas(
+                                    wanted,
+                                    column ->
+                                            converted(column, groups.getFirst().calendar())) + " FROM "
+                            + table(path, first, end, Conversion.READER_OPTIONS),
+                    wanted.stream().map(StoredColumn::type).toList());
+        });
     }
 
     private String converted(StoredColumn column, LegacyCalendar calendar) {
@@ -130,12 +133,10 @@ final class ParquetPieces implements Pieces {
     /** A copy lists only these row groups, since it has holes for the others. */
     private Path localPath(int first, int end, List<ParquetColumn> columns) {
         Path path = file.localPath(rangesOf(first, end, columns));
-        if (!file.isLocal()) {
-            SparseCopy.replaceEnd(
-                    path,
-                    footerRange.start(),
-                    Excerpt.footer(footerBytes, first, end, rowsBefore(end) - rowsBefore(first)));
-        }
+        file.copyAt(path)
+                .ifPresent(copy -> copy.replaceEnd(
+                        footerRange.start(),
+                        Excerpt.footer(footerBytes, first, end, rowsBefore(end) - rowsBefore(first))));
         return path;
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.columns.Queries;
 import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Json;
@@ -154,6 +156,32 @@ class BucketInputTest extends InputFixture {
                 "a.parquet",
                 "ROW_GROUP_SIZE 20480"));
         Input.assertSameRows(scan(pin(Input.spec("a.parquet")), "list"), input.scan(input.pin("a.parquet"), "list"));
+    }
+
+    /** A bit among the values would change one of them, and one in the footer would have the input called damaged. */
+    @ParameterizedTest
+    @ValueSource(ints = {3000, -2})
+    void aCopyThatTheLocalDiskDamagesFailsOnlyTheAttempt(int place) throws Exception {
+        upload(input.copy("SELECT [hash(i)] AS list FROM range(1000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
+        Source source = pin(Input.spec("a.parquet"));
+        Queries onBadDisk = (sql, types) -> {
+            String path = sql.split("read_parquet\\('", -1)[1].split("'", -1)[0];
+            try {
+                byte[] bytes = Files.readAllBytes(Path.of(path));
+                bytes[Math.floorMod(place, bytes.length)] ^= 1;
+                Files.write(Path.of(path), bytes);
+            } catch (IOException e) {
+                throw new AssertionError(e);
+            }
+            return input.queries.query(sql, types);
+        };
+        Selection selection = new Selection(Input.columns(source, "list"), List.of());
+        Store store = new BucketStore(s3, root.toString(), false);
+
+        assertFails(
+                ReckonException.Kind.TRANSIENT,
+                () -> Input.rows(new Scanner(store, source, Input.pieces(source), selection, onBadDisk, true)),
+                "does not hold what was written");
     }
 
     @Test

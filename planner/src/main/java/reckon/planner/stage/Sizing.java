@@ -61,7 +61,8 @@ final class Sizing {
      * However high the estimate, the blocks of an exchange between two such stages fit. If it is right, tasks spill.
      */
     private int mostPartitions() {
-        double bytes = BLOCKS_SHARE_OF_MEMORY * slots * (double) options.cluster().memoryBytesPerSlot();
+        double bytes =
+                BLOCKS_SHARE_OF_MEMORY * slots * (double) options.cluster().memoryBytesPerSlot();
         return wholeWaves(Math.min(MOST_TASKS, Math.sqrt(bytes / BYTES_PER_BLOCK)));
     }
 
