@@ -8,4 +8,4 @@
 
 **Fix.** It is still refused, but once: after `--again`, or with a variable for the day, later nights run.
 
-**Test.** `DoubtsTest.usageBesideTheSameContractsNeedsAgainOnce`; `UndecidableNightsTest` has the one refusal as expected to fail.
+**Test.** `DoubtsTest.usageBesideTheSameContractsNeedsAgainOnce`; `UndecidableNightsTest` has such a first refusal as expected to fail.

@@ -118,7 +118,7 @@ final class SecondBills {
             if (rows.sharesARow() && (!retired || run.profile().replaces() != null)) {
                 return Optional.of(retired ? Sign.ROW_OF_RETIRED_RUN : Sign.ROW_NOT_LEFT_OUT);
             }
-            if (night.isForOtherValuesThan(rival.night)) {
+            if (night.isForOtherValuesThan(rival.night) || (retired && !rows.sharesARow())) {
                 return Optional.empty();
             }
         }
@@ -128,10 +128,9 @@ final class SecondBills {
         return rows.repeatedFile(rival.run.key())
                 .filter(_ -> !(retired && leavesOutItsBills()))
                 .filter(_ -> witnesses(rival)
-                        .filter(this::namesItsNightSince)
-                        .flatMap(witness -> Resemblance.of(witness.night, rival.night).stream())
-                        .noneMatch(
-                                theirs -> theirs.repeatedFile(rival.run.key()).isPresent() || theirs.isCertain()))
+                        .noneMatch(witness -> witness.night.mayOverlap()
+                                && namesItsNightSince(witness)
+                                && witness.night.mayShareAFileWith(rival.night)))
                 .map(_ -> Sign.SAME_FILE);
     }
 

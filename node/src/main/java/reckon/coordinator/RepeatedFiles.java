@@ -6,11 +6,11 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import reckon.input.Parallel;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.PublishedPath;
 import reckon.plan.Source;
-import reckon.plan.night.Billed;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.night.Night.RepeatedFile;
@@ -30,11 +30,11 @@ record RepeatedFiles(Records records, List<Source> sources) {
 
     /** @param rivals the latest first. It blocks. */
     List<RepeatedFile> of(Night night, List<Run> rivals) {
+        List<PublishedPath> leftOut = Lists.map(night.leavesOut(), PublishedPath::new);
         List<Run> possible = rivals.stream()
-                .filter(run -> !night.mayOverlap() && night.leavesOut().isEmpty())
+                .filter(run -> !night.mayOverlap() && leftOut.stream().noneMatch(path -> path.matchesKey(run.key())))
                 .filter(run -> Optional.ofNullable(run.profile().night())
-                        .filter(earlier -> !night.isForOtherValuesThan(earlier)
-                                && suspects(night, earlier).findAny().isPresent())
+                        .filter(earlier -> !night.isForOtherValuesThan(earlier) && night.mayShareAFileWith(earlier))
                         .isPresent())
                 .limit(LATEST_RUNS)
                 .toList();
@@ -53,16 +53,13 @@ record RepeatedFiles(Records records, List<Source> sources) {
                 .flatMap(bytes -> InputRecord.decode(bytes).files().stream())
                 .map(file -> file.bytes() + " " + file.fingerprint())
                 .collect(toSet());
-        return suspects(night, earlier)
+        return night.sources().stream()
+                .filter(own -> earlier.sources().stream().anyMatch(own::mayShareAFileWith))
                 .flatMap(billed -> billed.merged().stream()
                         .flatMap(index -> sources.get(index).files().stream())
                         .filter(file -> file.rows() > 0 && known.contains(file.bytes() + " " + file.fingerprint()))
                         .limit(1)
                         .map(file -> new RepeatedFile(run.key(), billed.source(), file.path())))
                 .toList();
-    }
-
-    private static Stream<Billed> suspects(Night night, Night earlier) {
-        return night.sources().stream().filter(own -> earlier.sources().stream().anyMatch(own::mayShareAFileWith));
     }
 }

@@ -3,12 +3,14 @@ package reckon.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,14 +75,26 @@ class FormerDigestsTest {
         assertThat(twin(SQL, VARIABLES)).isEmpty();
     }
 
+    @Test
+    void knowsANightOfTheFirstReleaseThatReadASmallParquetFile() throws IOException {
+        try (InputStream file = Objects.requireNonNull(getClass().getResourceAsStream("small.parquet"))) {
+            Files.copy(file, input.resolve("a.parquet"));
+        }
+        PipelineRequest request = request(
+                "CREATE TABLE t AS SELECT next_number('A', row_number() OVER ()) AS n FROM read_parquet('a.parquet');",
+                Map.of());
+        // As release 0.1.0 recorded it.
+        assertThat(new FormerDigests(request, billingOf(request)).ofFirstRelease())
+                .isEqualTo("daacf032387cf2edf2a86709d740209629156f6f87131aa21843d2d0f8adc9cf");
+    }
+
     private void write(String name, int id, long writtenMillis) throws IOException {
         Files.setLastModifiedTime(
                 Files.writeString(input.resolve(name), "id\n" + id + "\n"), FileTime.fromMillis(writtenMillis));
     }
 
     private String twin(String sql, Map<String, String> variables) {
-        PipelineRequest request = ApiJson.MAPPER.convertValue(
-                Map.of("sql", sql, "input", input.toString(), "variables", variables), PipelineRequest.class);
+        PipelineRequest request = request(sql, variables);
         Run former = Json.TEXT.readValue(
                 """
                 {"id": "1", "key": "old", "digest": "%s", "drawsNumbers": true, "admittedAtMillis": 15, "deadlineMillis": 0,
@@ -90,8 +104,17 @@ class FormerDigestsTest {
                                 Json.TEXT.writeValueAsString(Json.TEXT.writeValueAsString(
                                         new RunStatus.Figures(0, 2, 2, 0, 0, 0, 1, 1, 0, 0, 0, List.of())))),
                 Run.class);
+        return new FormerDigests(request, billingOf(request)).among(List.of(former));
+    }
+
+    private PipelineRequest request(String sql, Map<String, String> variables) {
+        return ApiJson.MAPPER.convertValue(
+                Map.of("sql", sql, "input", input.toString(), "variables", variables), PipelineRequest.class);
+    }
+
+    static Billing billingOf(PipelineRequest request) {
         try (LocalSite site = new LocalSite()) {
-            Billing billing = Planning.with(
+            return Planning.with(
                     request,
                     Instant.now(),
                     Catalog.shared(site, request.input(), request.input()),
@@ -99,7 +122,6 @@ class FormerDigestsTest {
                     PublishedView.of(Warehouse.open(request.input()), null),
                     new PlanOptions.Cluster(1, 1, 1, 1 << 30),
                     planning -> new Billing(request, planning));
-            return new FormerDigests(request, billing).among(List.of(former));
         }
     }
 }

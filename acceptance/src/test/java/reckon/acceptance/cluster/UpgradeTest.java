@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.local.Installation;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Logbook;
@@ -48,6 +49,7 @@ class UpgradeTest {
             nightsAreKnownByWhatTheyPublished(cluster);
             filesThatWereWrittenSinceMakeNoOtherNight(cluster);
             aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
+            aRetiredNightAndARollUpAreGuardedToo(cluster);
             seriesGoOn(cluster);
             oldAndNewSumsAreReadTogether(cluster);
             anOldNightIsReplaced(cluster);
@@ -56,6 +58,7 @@ class UpgradeTest {
             cluster.start();
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9001,\"INV\":15,\"ORD\":7}");
             assertThat(night(cluster, "again-3", 3).expect(2).err()).contains("night-3");
+            whatThatReleaseDidNotRecordCannotBeKnown(cluster);
         }
     }
 
@@ -128,6 +131,39 @@ class UpgradeTest {
         cluster.call("retire", "night-1", "--forget").expect(0);
         assertThat(table(totals(cluster, "totals-0").expect(0).json(), "totals"))
                 .containsExactly("6,30000");
+    }
+
+    private void aRetiredNightAndARollUpAreGuardedToo(RunningCluster cluster) throws IOException {
+        Path resent =
+                Files.createDirectory(cluster.input().resolve("day=resent")).resolve("depot.csv");
+        Files.copy(cluster.input().resolve("day=1/depot.csv"), resent);
+        assertThat(cluster.run("resent", sql("invoices"), "--set", "day=resent")
+                        .expect(2)
+                        .err())
+                .contains("key 'night-1'", "--again this once");
+        String rollUp = """
+                CREATE TABLE invoices AS SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, customer, total
+                FROM read_parquet('published/night-2/invoices/*.parquet')""";
+        assertThat(cluster.run("rolled-up", rollUp).expect(2).err()).contains("key 'night-2'");
+        assertThat(cluster.run("rates", "CREATE TABLE rates AS SELECT 1 AS rate", "--replaces", "night-2")
+                        .expect(2)
+                        .err())
+                .contains("writes none of them");
+    }
+
+    private void whatThatReleaseDidNotRecordCannotBeKnown(RunningCluster cluster) throws IOException {
+        int otherZone = cluster.run("report", sql("report"), "--time-zone", "Europe/Berlin")
+                .exitCode();
+        ExpectedToFail.because(
+                "a key of 0.2.0 that is repeated in another time zone returns the old result",
+                () -> assertThat(otherZone).isEqualTo(2));
+        Files.writeString(
+                Files.createDirectory(cluster.input().resolve("day=corrected")).resolve("depot.csv"),
+                Files.readString(cluster.input().resolve("day=3/depot.csv")).replace(",3,0", ",7,0"));
+        Reckon.Result corrected = cluster.run("corrected", sql("invoices"), "--set", "day=corrected");
+        ExpectedToFail.because(
+                "a night of 0.2.0 that published only sums is billed again once they are corrected",
+                () -> assertThat(corrected.err()).contains("key 'night-3'"));
     }
 
     private void seriesGoOn(RunningCluster cluster) throws IOException {

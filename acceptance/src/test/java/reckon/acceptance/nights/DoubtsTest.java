@@ -112,6 +112,18 @@ class DoubtsTest {
     }
 
     @Test
+    void aFileThatIsBilledEveryNightNeedsAVariableAndAgainOnce() {
+        office.write("orders/fees.csv", orders(9000, "01:00", 0) + " LIMIT 5");
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.publish("first", SUMS);
+        office.write("orders/a.csv", orders(300, "01:00", 0));
+        assertThat(office.refusal("second", DAILY, day("2027-01-05"))).contains("fees.csv", "--again this once");
+        office.publish("second", DAILY, "variables", Map.of("day", "2027-01-05"), "again", true);
+        office.write("orders/a.csv", orders(600, "01:00", 0));
+        office.publish("third", DAILY, day("2027-01-06"));
+    }
+
+    @Test
     void depotsWithAReaderEachAreOneSource() {
         String sql = Office.numbered("SELECT id FROM 'north.parquet' UNION ALL SELECT id FROM 'south.parquet'");
         office.write("north.parquet", events(0, 300));

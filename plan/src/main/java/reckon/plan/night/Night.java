@@ -134,6 +134,10 @@ public record Night(
                                 .anyMatch(two -> own.sample().lacksARowOf(one.sample(), two.sample()))));
     }
 
+    public boolean mayShareAFileWith(Night other) {
+        return sources.stream().anyMatch(own -> other.sources.stream().anyMatch(own::mayShareAFileWith));
+    }
+
     /** Whether the two have the same SQL and variables. Without numbers, the names of their tables may differ. */
     public boolean selectsAs(Night other) {
         return selection.equals(other.selection);
