@@ -81,8 +81,8 @@ A hot key keeps the rows where they are, and there the new plan costs about an e
 `corr` and its kin, and sums over `range()` without large files, still hold a group in one task. Medians are
 [found by rank](quantiles.md).
 
-## Windows are left as they are
+## Windows
 
-A window's sum of DOUBLE can differ in its last bits between plans. SQL fixes no order of addition, and DuckDB 1.5.1 has no
+A window's sum of DOUBLE differed in its last bits between plans, [until it was made exact](bug-window-sum-follows-the-plan.md). SQL fixes no order of addition, and DuckDB 1.5.1 has no
 one answer to match: on one thread, dropping one of 50 partitions changed 24,162 of the other 588,000 running sums, by at
 most 7.4e-16 of their value.

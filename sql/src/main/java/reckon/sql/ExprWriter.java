@@ -55,8 +55,7 @@ record ExprWriter(int taskIndex) {
      * @param over the window clause with a space before it, or nothing
      */
     String aggregate(AggregateCall call, List<SortKey> order, boolean ignoreNulls, String over) {
-        String rows =
-                (call.filter().equals(Expr.Literal.TRUE) ? "" : " FILTER (WHERE " + write(call.filter()) + ")") + over;
+        String rows = filter(call) + over;
         // DISTINCT allows no sort key but its arguments.
         boolean asWritten = call.distinct() || OrderSensitivity.takesNoTies(call);
         String sql = function(call.function()) + "(" + (call.distinct() ? "DISTINCT " : "") + list(call.arguments())
@@ -73,6 +72,11 @@ record ExprWriter(int taskIndex) {
             return EqualValues.signed(sql, value, signs -> signs + rows);
         }
         return EXTREMES.contains(call.function()) ? EqualValues.extreme(call.function(), value, type) + rows : sql;
+    }
+
+    /** The clause with a space before it, or nothing. */
+    String filter(AggregateCall call) {
+        return call.filter().equals(Expr.Literal.TRUE) ? "" : " FILTER (WHERE " + write(call.filter()) + ")";
     }
 
     /** The clause with a space before it, or nothing. */

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.SortKey;
@@ -25,21 +26,16 @@ record OpaqueStatement(
         List<String> names = new ArrayList<>();
         List<Rel> inputs = new ArrayList<>();
         List<String> ordered = new ArrayList<>();
-        nodes.stream()
-                .filter(node -> Nodes.function(node).equals("seq_scan"))
-                .map(PlanReader::table)
-                .distinct()
-                .forEach(name -> {
-                    Relation table = tables.read(name);
-                    if (table.order().isEmpty()) {
-                        names.add(name);
-                        inputs.add(table.rel());
-                    } else {
-                        names.add(name + " unordered");
-                        inputs.add(withOrderColumns(table));
-                        ordered.add(inOrder(name, table));
-                    }
-                });
+        List<JsonNode> scans = Lists.filter(nodes, node -> Nodes.function(node).equals("seq_scan"));
+        for (List<JsonNode> ofTable : Lists.grouped(scans, PlanReader::table)) {
+            String name = PlanReader.table(ofTable.getFirst());
+            Relation table = tables.read(name);
+            names.add(table.order().isEmpty() ? name : name + " unordered");
+            inputs.add(asScanned(table, ofTable));
+            if (!table.order().isEmpty()) {
+                ordered.add(inOrder(name, table));
+            }
+        }
         checkNames(definition.body(), inputs, construct);
         List<Column> slots = Nodes.list(plan, "expressions").stream()
                 .map(column -> context.columns().create(Nodes.text(column, "alias"), Types.of(column)))
@@ -105,9 +101,18 @@ record OpaqueStatement(
                         .anyMatch(part -> Nodes.text(part, "id").equals("ARRAY"));
     }
 
-    private Rel withOrderColumns(Relation table) {
+    /** The table, then its sort keys. The columns that no scan reads keep their places, but are NULL. */
+    private Rel asScanned(Relation table, List<JsonNode> scans) {
+        List<Column> read = scans.stream()
+                .flatMap(scan -> Generators.scanned(scan, table).slots().stream())
+                .toList();
         List<Assignment> assignments = new ArrayList<>();
-        table.slots().forEach(slot -> assignments.add(Assignment.keep(slot)));
+        for (Column slot : table.slots()) {
+            assignments.add(
+                    read.contains(slot)
+                            ? Assignment.keep(slot)
+                            : new Assignment(context.columns().copy(slot), new Expr.Literal(slot.type(), null)));
+        }
         IntStream.range(0, table.order().size()).forEach(i -> {
             Column key = table.order().get(i).column();
             assignments.add(new Assignment(context.columns().create(keyName(table, i), key.type()), key.ref()));

@@ -125,6 +125,7 @@ public final class SqlWriter {
                         aggregate.keys().stream()
                                 .map(key -> EqualValues.ofGroup(Sql.name(key), key.type()) + " AS " + Sql.name(key)),
                         aggregate.calls().stream()
+                                .map(FirstRows::orAsItIs)
                                 .map(call -> as(expressions.aggregate(call, call.orderBy(), false, ""), call.result())))
                 .toList();
         return "SELECT " + (results.isEmpty() ? "count(*) >= 0 AS nothing" : String.join(", ", results))

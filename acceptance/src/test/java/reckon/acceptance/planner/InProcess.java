@@ -37,6 +37,7 @@ import reckon.sql.OutputComparison;
 import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
 import reckon.task.LocalExecution;
+import reckon.task.MemorySplit;
 
 /** Binds, plans and runs pipelines in this process, on the files in {@link #input}, and compares them with the reference. */
 public final class InProcess implements AutoCloseable {
@@ -107,9 +108,14 @@ public final class InProcess implements AutoCloseable {
     }
 
     public InProcess(Path folder, String timeZone) {
+        this(folder, timeZone, MemorySplit.of(2L << 30, 2));
+    }
+
+    /** @param memory of a worker with two slots */
+    public InProcess(Path folder, String timeZone, MemorySplit memory) {
         this.folder = folder;
         this.timeZone = timeZone;
-        execution = new LocalExecution(folder.resolve("scratch"), 2);
+        execution = new LocalExecution(folder.resolve("scratch"), 2, memory);
     }
 
     /** Write all input before the first {@link #check}: the reference of a pipeline is computed once. */

@@ -3,6 +3,7 @@ package reckon.planner.rewrite;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import reckon.plan.AggregateCall;
 import reckon.plan.Column;
@@ -25,6 +26,9 @@ record RankQuantiles(Context context, Estimator estimator) {
     /** The list of values doubles as it grows, and the task also holds the rows that it was sent. */
     private static final double MEMORY_PER_VALUE_BYTE = 16;
 
+    private static final Set<String> HOLD_VALUES =
+            Set.of("median", "quantile", "quantile_cont", "quantile_disc", "mad");
+
     static Pipeline apply(Pipeline pipeline, Context context) {
         RankQuantiles rule = new RankQuantiles(context, context.estimator(pipeline));
         return context.mapOperators(
@@ -32,9 +36,8 @@ record RankQuantiles(Context context, Estimator estimator) {
     }
 
     private Rel split(Rel.Aggregate aggregate, Context.Site site) {
-        List<AggregateCall> ranked =
-                Lists.filter(aggregate.calls(), call -> Quantiles.canMake(call) && outgrowsTask(aggregate, call));
-        if (ranked.isEmpty()) {
+        List<AggregateCall> ranked = Lists.filter(aggregate.calls(), Quantiles::canMake);
+        if (ranked.isEmpty() || !outgrowsTask(aggregate)) {
             return aggregate;
         }
         site.applied(
@@ -56,11 +59,16 @@ record RankQuantiles(Context context, Estimator estimator) {
         return Rels.exactly(joined, aggregate.columns());
     }
 
-    private boolean outgrowsTask(Rel.Aggregate aggregate, AggregateCall call) {
+    /** Each quantile, and each call with an order, holds its own copy of the group's values. */
+    private boolean outgrowsTask(Rel.Aggregate aggregate) {
         Rel input = aggregate.input();
         double rows = estimator.rows(input) * estimator.hottestShare(input, aggregate.keys());
-        double valueBytes = estimator.rowBytes(
-                input, List.copyOf(call.arguments().getFirst().reads()));
+        double valueBytes = aggregate.calls().stream()
+                .filter(call ->
+                        HOLD_VALUES.contains(call.function()) || !call.orderBy().isEmpty())
+                .flatMap(call -> call.arguments().stream().limit(1))
+                .mapToDouble(value -> estimator.rowBytes(input, List.copyOf(value.reads())))
+                .sum();
         return rows * valueBytes * MEMORY_PER_VALUE_BYTE
                 > (double) context.options.cluster().memoryBytesPerSlot();
     }

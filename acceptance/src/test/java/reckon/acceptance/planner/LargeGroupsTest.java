@@ -1,0 +1,93 @@
+package reckon.acceptance.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.planner.PlanOptions;
+import reckon.planner.explain.Explanation;
+import reckon.task.MemorySplit;
+
+/** Work that DuckDB, asked plainly, would hold whole in one task or do for every pair of rows. */
+class LargeGroupsTest {
+    @TempDir
+    static Path folder;
+
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput() {
+        engine = new InProcess(folder, "UTC", MemorySplit.of(600L << 20, 2));
+        engine.write("t", 2, """
+                SELECT range AS id, range % 2 AS depot, 'a customer with the number ' || hash(range) AS name,
+                       nullif(hash(range, 1) % 5, 0) * (range // 3) AS a, nullif(hash(range, 2) % 5, 0) * (range // 7) AS b
+                FROM range(1000000)""");
+        engine.write("few", 2, """
+                SELECT range AS id, range % 50 AS k, nullif(hash(range, 1) % 9, 0) AS a, nullif(hash(range, 2) % 7, 0)::DOUBLE AS b,
+                       nullif(hash(range, 3) % 8, 0)::VARCHAR AS c
+                FROM range(300)""");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    @Test
+    void argMaxHoldsOneRowOfAGroup() {
+        engine.check(
+                "CREATE TABLE r AS SELECT depot, arg_max(name, id) AS l, min_by(id, name) AS f FROM 't/*.parquet' GROUP BY depot",
+                InProcess.OPTIONS);
+    }
+
+    @Test
+    void argMaxSkipsNullsAndBreaksTiesAsDuckDbDoes() {
+        engine.check("""
+                CREATE TABLE r AS
+                SELECT k, arg_max(a, b ORDER BY id) AS v1, arg_min(c, a ORDER BY id DESC) FILTER (b > 2) AS v2,
+                       arg_max_null(a, c ORDER BY id) AS v3, arg_min_null(c, [a, b] ORDER BY id) AS v4,
+                       max_by(id, (a, c) ORDER BY id) AS v5, arg_max(a, 1 ORDER BY id) AS v6, arg_min(7, b) AS v7,
+                       arg_max(a, id, 2) AS v8
+                FROM 'few/*.parquet' GROUP BY k""", InProcess.OPTIONS);
+    }
+
+    @Test
+    void quantilesThatFitOnlyOneAtATimeAreRanked() {
+        PlanOptions options = PlanOptions.defaults(new PlanOptions.Cluster(4, 4, 8, 64 << 10));
+        String sql = "CREATE TABLE r AS SELECT median(id) AS m%s FROM 'few/*.parquet'";
+        assertThat(Explanation.of(engine.plan(sql.formatted(""), options)).text())
+                .doesNotContain("by rank");
+        String more = ", quantile_cont(id, 0.9) AS p90, quantile_cont(id, 0.95) AS p95, quantile_cont(id, 0.99) AS p99";
+        assertThat(Explanation.of(engine.check(sql.formatted(more), options).planned())
+                        .text())
+                .contains("by rank");
+    }
+
+    @Test
+    void aRowWithNullsIsUnknownOnlyWhereItMayMatch() {
+        engine.check("""
+                CREATE VIEW few AS FROM 'few/*.parquet';
+                CREATE TABLE r AS
+                SELECT id, (a, b) IN (SELECT a, b FROM few WHERE id < 9) AS two,
+                       (a, b, c) IN (SELECT a, b, c FROM few WHERE id % 9 = 0) AS three,
+                       (a, a, b, c) IN (SELECT a, k, b, c FROM few WHERE k < 5) AS four,
+                       (a, k) IN (SELECT a, a FROM few WHERE id < 4) AS repeated,
+                       (a, b) IN (SELECT a, b FROM few WHERE id < 0) AS of_none
+                FROM few""", InProcess.OPTIONS);
+    }
+
+    /** The reference would compare all pairs, so it is given the rows that match. */
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void rowsWithNullsAreNotComparedInPairs() {
+        String sql = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE TABLE r AS SELECT id FROM t WHERE id = 7 OR %s";
+        String others = "FROM t u WHERE u.id % 8 = 0 AND coalesce(u.a, u.b) IS NOT NULL";
+        engine.assertSameRows(
+                engine.check(sql.formatted("EXISTS (" + others + " AND u.a = t.a AND u.b = t.b)"), InProcess.OPTIONS),
+                engine.run(sql.formatted("(a, b) IN (SELECT u.a, u.b " + others + ")"), InProcess.OPTIONS));
+    }
+}
