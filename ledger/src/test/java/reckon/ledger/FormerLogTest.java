@@ -56,14 +56,28 @@ class FormerLogTest {
     @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
     void opensWithWhatClientsWereToldFromAnySnapshot(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
-        Replica late = new Replica(Files.readAllBytes(folderOf(release).resolve("snapshot")));
-        entries.stream().filter(entry -> entry.getIndex() > SNAPSHOT_INDEX).forEach(entry -> apply(late, entry));
-        Log leader = new Log(late).upgraded();
+        Log leader = fromSnapshot(release, entries).upgraded();
         Log follower = replay(entries);
         leader.entries.forEach(follower::append);
 
+        assertAsTold(release, leader, follower, replay(entries).upgraded());
+    }
+
+    @Test
+    void logOfDecisionsOpensAsItIs() throws IOException {
+        List<LogEntryProto> entries = entriesOf("0.5.0");
+        assertAsTold("0.5.0", fromSnapshot("0.5.0", entries), replay(entries));
+    }
+
+    private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {
+        Replica late = new Replica(Files.readAllBytes(folderOf(release).resolve("snapshot")));
+        entries.stream().filter(entry -> entry.getIndex() > SNAPSHOT_INDEX).forEach(entry -> apply(late, entry));
+        return new Log(late);
+    }
+
+    private static void assertAsTold(String release, Log... members) {
         Told told = toldBy(release);
-        for (Log member : List.of(leader, follower, replay(entries).upgraded())) {
+        for (Log member : members) {
             LedgerView view = new Replica(member.replica.snapshot()).view();
             assertThat(view.runs().stream().map(Outcome::of)).containsExactlyInAnyOrderElementsOf(told.runs());
             assertThat(view.series()).isEqualTo(told.series());
