@@ -10,6 +10,7 @@ without checking again. By default it also queues the append on a chain of futur
 **Fix.** The gate hands Raft's messages to the library one at a time, and the chain is switched off, so the check and the append are one step. To
 keep that wait short, a member stops waiting for votes as soon as it is no longer a candidate.
 
-**Cost.** A heartbeat can wait behind an append, which only queues its write.
+**Cost.** A heartbeat can wait behind an append, which only queues its write. From pausing the leader to the next answer took 0.42 to 0.73 s in five
+tries, and 0.44 to 0.76 s before, side by side on a loaded machine.
 
 **Test.** `GateTest.lateAppendEndsBeforeTheNextLeadersMessageIsLookedAt`.
