@@ -110,12 +110,16 @@ public final class Dedup implements BlockingOperator {
         Repeats repeats = new Repeats(Lists.map(chunks, Chunk::hashes));
         int[] last = chunks.getLast().hashes();
         if (repeats.among(last).length > MOST_REPEATED * last.length) {
-            BestRows all = new BestRows(rel);
-            for (Queue<Chunk> left = takeChunks(); !left.isEmpty(); ) {
-                all.add(left.remove().rows());
-            }
-            best = all;
+            best = compareAll(takeChunks());
         }
+    }
+
+    private BestRows compareAll(Queue<Chunk> left) {
+        BestRows all = new BestRows(rel);
+        while (!left.isEmpty()) {
+            all.add(left.remove().rows());
+        }
+        return all;
     }
 
     private Queue<Chunk> takeChunks() {
@@ -138,11 +142,24 @@ public final class Dedup implements BlockingOperator {
         }
         Queue<Chunk> left = takeChunks();
         Repeats repeats = new Repeats(left.stream().map(Chunk::hashes).toList());
+        Queue<int[]> contests = new ArrayDeque<>();
+        long rows = 0;
+        long contestedRows = 0;
+        for (Chunk chunk : left) {
+            int[] contested = repeats.among(chunk.hashes());
+            contests.add(contested);
+            rows += chunk.hashes().length;
+            contestedRows += contested.length;
+        }
+        // Rivals are copied while their chunks are held, and there is no room for that if keys repeated after the last look.
+        if (contestedRows > MOST_REPEATED * rows) {
+            return compareAll(left).finish();
+        }
         BestRows rivals = new BestRows(rel);
         Queue<Judged> judged = new ArrayDeque<>();
         while (!left.isEmpty()) {
             Chunk chunk = left.remove();
-            int[] contested = repeats.among(chunk.hashes());
+            int[] contested = contests.remove();
             boolean[] lost = contested.length == 0
                     ? new boolean[0]
                     : rivals.absorb(Deferred.select(chunk.rows(), contested, contested.length));
