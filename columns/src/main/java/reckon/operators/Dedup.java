@@ -151,7 +151,8 @@ public final class Dedup implements BlockingOperator {
             rows += chunk.hashes().length;
             contestedRows += contested.length;
         }
-        // Rivals are copied while their chunks are held, and there is no room for that if keys repeated after the last look.
+        // Rivals are copied while their chunks are held, and there is no room for that if keys repeated after the last
+        // look.
         if (contestedRows > MOST_REPEATED * rows) {
             return compareAll(left).finish();
         }

@@ -34,7 +34,8 @@ class LateRepeatsTest {
                 .redirectErrorStream(true)
                 .start();
 
-        assertThat(new String(child.getInputStream().readAllBytes(), UTF_8)).contains(BATCHES * (ROWS + 1) + " winners");
+        assertThat(new String(child.getInputStream().readAllBytes(), UTF_8))
+                .contains(BATCHES * (ROWS + 1) + " winners");
         assertThat(child.waitFor()).isZero();
     }
 

@@ -10,8 +10,17 @@ import reckon.plan.Type;
  * Rows that a query reads.
  *
  * @param rows is asked for every scan that DuckDB starts. The query does not close what it gives.
+ * @param expectedRows for DuckDB's choice of operators, or 0 to tell it nothing
  */
-public record Input(List<String> names, List<Type> types, Supplier<BatchStream> rows) {
+public record Input(List<String> names, List<Type> types, Supplier<BatchStream> rows, long expectedRows) {
+    public Input(List<String> names, List<Type> types, Supplier<BatchStream> rows) {
+        this(names, types, rows, 0);
+    }
+
+    public Input expecting(long count) {
+        return new Input(names, types, rows, count);
+    }
+
     /** What to write after FROM to read a query's input at this position. */
     public static String table(int position) {
         return InputFunction.NAME + "(" + position + ")";

@@ -118,6 +118,9 @@ final class InputFunction {
                 Api.BIND_ADD_RESULT_COLUMN.call(
                         info, name.address(), types.of(input.types().get(column)));
             }
+            if (input.expectedRows() > 0) {
+                Api.BIND_SET_CARDINALITY.call(info, input.expectedRows(), 0);
+            }
             // The pointers that DuckDB keeps for us are counts from 1.
             Api.BIND_SET_BIND_DATA.call(info, position + 1L, 0);
         }

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
@@ -56,7 +55,11 @@ final class ChunkedJoin {
         Streams.forEach(leftRows, batch -> left.add(counted(batch, left.rows())));
         long chunkBytes = task.joinRoom().offerBytes();
         task.joinRoom().take(chunkBytes);
-        BatchStream pairs = pairs(RowSizes.cut(right.take(), chunkBytes / BATCHES_PER_CHUNK), chunkBytes);
+        BatchStream pairs = Streams.inRuns(
+                RowSizes.cut(right.take(), chunkBytes / BATCHES_PER_CHUNK),
+                chunkBytes,
+                whole::bytesOfRight,
+                chunk -> meet(task.hold().addAll(Streams.map(chunk, batch -> counted(batch, 0)))));
         return Streams.followedBy(
                 Streams.atEnd(pairs, () -> task.joinRoom().giveBack(chunkBytes)), Streams.lazy(this::rest));
     }
@@ -66,33 +69,8 @@ final class ChunkedJoin {
         return Batches.extend(batch, List.of(new Vector.Longs(numbers, null)));
     }
 
-    private BatchStream pairs(BatchStream right, long chunkBytes) {
-        return Streams.flatten(() -> {
-            Batch first = right.next();
-            return first == null
-                    ? null
-                    : meet(upTo(chunkBytes, Streams.followedBy(Batches.stream(List.of(first)), right)));
-        });
-    }
-
-    private BatchStream upTo(long chunkBytes, BatchStream right) {
-        return new BatchStream() {
-            private long bytes;
-
-            @Override
-            public @Nullable Batch next() {
-                Batch batch = bytes < chunkBytes ? right.next() : null;
-                if (batch == null) {
-                    return null;
-                }
-                bytes += whole.bytesOfRight(batch);
-                return counted(batch, 0);
-            }
-        };
-    }
-
     /** The rows of the result that one chunk decides. */
-    private BatchStream meet(BatchStream chunk) {
+    private BatchStream meet(HeldRows chunk) {
         List<Column> wanted = whole.wanted();
         return switch (join.kind()) {
             case INNER -> query(JoinKind.INNER, chunk, wanted);
@@ -117,11 +95,11 @@ final class ChunkedJoin {
         };
     }
 
-    private BatchStream query(JoinKind kind, BatchStream chunk, List<Column> wanted) {
+    private BatchStream query(JoinKind kind, HeldRows chunk, List<Column> wanted) {
         List<Column> needed = Layouts.union(
                 Layouts.union(wanted, join.leftKeys()), join.condition().reads());
         List<Column> leftLayout = Layouts.only(heldLayout(), needed);
-        Rel one = new Rel.Join(
+        Rel.Join one = new Rel.Join(
                 kind,
                 new Rel.Values(leftLayout, List.of()),
                 new Rel.Values(Lists.join(join.right().columns(), List.of(PRESENT)), List.of()),
@@ -129,7 +107,7 @@ final class ChunkedJoin {
                 join.condition(),
                 join.mark());
         BatchStream leftRows = task.whileWanted(left.read(false, Batches.positions(leftLayout, heldLayout())));
-        return whole.sql().runAlone(one, List.of(leftRows, chunk), wanted);
+        return new SqlJoin(task, whole.sql(), one, wanted).runFitting(leftRows, chunk);
     }
 
     private Batch withRightRows(Batch batch) {

@@ -31,9 +31,14 @@ final class Fragment {
 
     /** Adds rows that can be read once, and gives the SELECT that reads them. */
     String add(List<Column> columns, BatchStream rows) {
+        return add(columns, rows, 0);
+    }
+
+    /** @param expectedRows as for an {@link Input} */
+    String add(List<Column> columns, BatchStream rows, long expectedRows) {
         BatchStream padded = pad(columns, rows);
         readOnce.add(padded);
-        return add(Input.once(names(columns), types(columns), padded));
+        return add(Input.once(names(columns), types(columns), padded).expecting(expectedRows));
     }
 
     /** Adds rows that can be read any number of times. */

@@ -20,6 +20,8 @@ import reckon.plan.Rel.JoinKey;
  */
 record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) {
     private static final int SPLITS = 3;
+    /** With fewer right rows, comparing a left row with all of them takes no longer than sorting it. */
+    private static final int LEAST_SORTED_ROWS = 2000;
 
     BatchStream run(BatchStream left, BatchStream right) {
         return run(left, right, splittingKeys().isEmpty() ? 0 : SPLITS);
@@ -39,7 +41,26 @@ record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) 
         }
         long taken = bytes;
         room.take(taken);
-        return Streams.atEnd(sql.runAlone(join, List.of(left, held.take()), wanted), () -> room.giveBack(taken));
+        return Streams.atEnd(runFitting(left, held), () -> room.giveBack(taken));
+    }
+
+    /**
+     * For a right side that fits, which it closes. DuckDB compares all pairs of a join on ranges, unless it expects many
+     * rows. Then it sorts both sides, so it gets the left in runs that fit too.
+     */
+    BatchStream runFitting(BatchStream left, HeldRows right) {
+        if (!join.keys().isEmpty() || right.rows() < LEAST_SORTED_ROWS) {
+            return sql.runAlone(join, List.of(left, right.take()), wanted);
+        }
+        if (join.kind() == Rel.JoinKind.FULL) {
+            return sql.runAlone(join, List.of(left, right.take()), wanted, right.rows());
+        }
+        BatchStream rows = Streams.inRuns(
+                left,
+                task.joinRoom().offerBytes(),
+                batch -> JoinRoom.bytesOf(batch, batch),
+                some -> sql.runAlone(join, List.of(some, right.read()), wanted, right.rows()));
+        return Streams.atEnd(rows, right::close);
     }
 
     long bytesOfRight(Batch rows) {

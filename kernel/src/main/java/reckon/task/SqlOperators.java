@@ -55,10 +55,15 @@ final class SqlOperators {
 
     /** Runs one operator on streams that have the columns of its inputs. */
     BatchStream runAlone(Rel rel, List<BatchStream> inputs, List<Column> wanted) {
+        return runAlone(rel, inputs, wanted, 0);
+    }
+
+    /** @param expectedRows of each input, or 0 to tell DuckDB nothing */
+    BatchStream runAlone(Rel rel, List<BatchStream> inputs, List<Column> wanted, long expectedRows) {
         Fragment fragment = new Fragment(task.attempt().task());
         List<String> selects = new ArrayList<>();
         for (Rel input : rel.inputs()) {
-            selects.add(fragment.add(input.columns(), inputs.get(selects.size())));
+            selects.add(fragment.add(input.columns(), inputs.get(selects.size()), expectedRows));
         }
         return fragment.run(task.slot().database(), overPlaceholders(rel), wanted, inTurn(selects));
     }

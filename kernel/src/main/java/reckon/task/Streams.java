@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -78,6 +79,28 @@ final class Streams {
                 return batch;
             }
         };
+    }
+
+    /** Cuts the rows into runs that end once they have the size, and gives each to a step that reads it to its end. */
+    static BatchStream inRuns(
+            BatchStream rows, long mostBytes, ToLongFunction<Batch> size, UnaryOperator<BatchStream> step) {
+        return flatten(() -> {
+            Batch first = rows.next();
+            if (first == null) {
+                return null;
+            }
+            BatchStream rest = followedBy(Batches.stream(List.of(first)), rows);
+            return step.apply(new BatchStream() {
+                private long bytes;
+
+                @Override
+                public @Nullable Batch next() {
+                    Batch batch = bytes < mostBytes ? rest.next() : null;
+                    bytes += batch == null ? 0 : size.applyAsLong(batch);
+                    return batch;
+                }
+            });
+        });
     }
 
     static BatchStream followedBy(BatchStream first, BatchStream second) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +92,27 @@ class LargeJoinsTest {
                                 plans.column(VARCHAR), "max", at(right, 1).ref())));
 
         assertThat(run(totals, SMALL)).isEqualTo(Plans.expected(totals));
+    }
+
+    /** All pairs would take many minutes. */
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT", "FULL", "SEMI"})
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aJoinOnRangesDoesNotCompareAllPairs(JoinKind kind) {
+        Rel left = plans.generate(500_000, "i * 7", BIGINT);
+        Rel right = plans.generate(350_000, "i * 10, i * 10 + 4", BIGINT, BIGINT);
+        Expr within = new Expr.Template(
+                List.of("(", " BETWEEN ", " AND ", ")"),
+                List.of(at(left, 0).ref(), at(right, 0).ref(), at(right, 1).ref()),
+                BOOLEAN);
+        Column counted = kind == JoinKind.SEMI ? at(left, 0) : at(right, 0);
+        Rel count = new Rel.Aggregate(
+                join(kind, left, right, List.of(), within),
+                List.of(),
+                List.of(AggregateCall.of(plans.column(BIGINT), "count", counted.ref())));
+
+        assertThat(run(count, MemorySplit.of(600 << 20, 1)))
+                .containsExactly(kind == JoinKind.FULL ? "350000" : "250000");
     }
 
     /** The long text is on the right of a lookup, or on the left and repeated for many matches. */
