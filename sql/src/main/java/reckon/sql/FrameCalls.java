@@ -18,8 +18,8 @@ record FrameCalls(ExprWriter expressions) {
     private static final Set<String> JOINED_TEXTS = Set.of("string_agg", "group_concat", "listagg");
 
     /** The order that must stand inside the call's parentheses. */
-    static List<SortKey> innerOrder(AggregateCall call) {
-        return addsFloats(call) || listsDistinctValues(call) ? List.of() : call.orderBy();
+    static List<SortKey> innerOrder(WindowCall call) {
+        return isSortedAfter(call) ? List.of() : call.call().orderBy();
     }
 
     /** @param over the window clause with a space before it */
@@ -31,23 +31,27 @@ record FrameCalls(ExprWriter expressions) {
         String rows = expressions.filter(call) + over;
         if (addsFloats(call)) {
             String value = ExprWriter.cast(expressions.write(call.arguments().getFirst()), Type.DOUBLE);
-            FrameSums sums = new FrameSums(value, call.distinct(), sum -> sum + rows);
+            FrameSums sums = new FrameSums(value, sum -> sum + rows);
             return call.function().startsWith("sum") ? sums.sum() : sums.average();
         }
-        return listsDistinctValues(call)
-                ? distinctValues(call, rows)
+        return isSortedAfter(windowCall)
+                ? sortedAfter(call, rows)
                 : expressions.aggregate(call, inner, windowCall.ignoreNulls(), over);
     }
 
-    /** A sum with an order that the user wrote is added in that order. DISTINCT always has one, from the planner. */
+    /** A sum with an order of its own is added in that order. */
     private static boolean addsFloats(AggregateCall call) {
         return OrderSensitivity.onlyRounds(call)
                 && OrderSensitivity.dependsOnOrder(call)
-                && (call.distinct() || call.orderBy().isEmpty());
+                && !call.distinct()
+                && call.orderBy().isEmpty();
     }
 
-    private static boolean listsDistinctValues(AggregateCall call) {
-        return call.distinct()
+    /** Whether it lists values in their own order. Over a whole partition, DuckDB sorts them only once. */
+    private static boolean isSortedAfter(WindowCall windowCall) {
+        AggregateCall call = windowCall.call();
+        return !call.distinct()
+                && !windowCall.frame().equals(WindowCall.Frame.WHOLE)
                 && (LISTS.contains(call.function()) || JOINED_TEXTS.contains(call.function()))
                 && call.orderBy().size() == 1
                 && call.orderBy()
@@ -57,9 +61,9 @@ record FrameCalls(ExprWriter expressions) {
                         .equals(call.arguments().getFirst());
     }
 
-    private String distinctValues(AggregateCall call, String rows) {
+    private String sortedAfter(AggregateCall call, String rows) {
         SortKey key = call.orderBy().getFirst();
-        String sorted = "list_sort(list(DISTINCT %s)%s, '%s', 'NULLS %s')"
+        String sorted = "list_sort(list(%s)%s, '%s', 'NULLS %s')"
                 .formatted(
                         expressions.write(key.column().ref()),
                         rows,

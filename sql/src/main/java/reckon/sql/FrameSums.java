@@ -14,26 +14,25 @@ import reckon.plan.Type;
  * @param value a DOUBLE
  * @param overFrame completes an aggregate call so that it sees the frame's rows
  */
-record FrameSums(String value, boolean distinct, UnaryOperator<String> overFrame) {
+record FrameSums(String value, UnaryOperator<String> overFrame) {
     private static final int LEAST = -107;
     private static final int BEYOND = 88;
     /** A value's last bit is this many powers of two below its first. */
     private static final int FRACTION_BITS = 52;
 
     private static final int DIGIT_BITS = 62;
-    private static final int BIN_BITS = 39;
 
     /** An integer that counts units of two to the {@code power}. */
     private record Part(String count, int power) {}
 
     String sum() {
         List<String> terms = new ArrayList<>();
-        for (Part part : distinct ? bins() : digits()) {
+        for (Part part : digits()) {
             // DuckDB rounds twice when it casts a negative HUGEINT.
             terms.add("coalesce(sign(%1$s) * CAST(abs(%1$s) AS DOUBLE) * %2$s, 0)"
                     .formatted(call("sum", part.count()), twoTo(part.power())));
         }
-        terms.add(call("sum", "CASE WHEN " + within(LEAST, BEYOND) + " THEN 0 ELSE " + value + " END"));
+        terms.add(call("sum", "CASE WHEN " + isInRange() + " THEN 0 ELSE " + value + " END"));
         return "(" + String.join(" + ", terms) + ")";
     }
 
@@ -47,7 +46,7 @@ record FrameSums(String value, boolean distinct, UnaryOperator<String> overFrame
                 .mapToObj(power -> new Part(
                         "CASE WHEN %s THEN CAST(%s - %s * %s AS BIGINT) END"
                                 .formatted(
-                                        within(LEAST, BEYOND),
+                                        isInRange(),
                                         wholeUnits(power),
                                         wholeUnits(power + DIGIT_BITS),
                                         twoTo(DIGIT_BITS)),
@@ -55,26 +54,16 @@ record FrameSums(String value, boolean distinct, UnaryOperator<String> overFrame
                 .toList();
     }
 
-    /** Each value stays whole, since different ones can share a digit. That takes over twice the memory. */
-    private List<Part> bins() {
-        return IntStream.iterate(LEAST, least -> least < BEYOND, least -> least + BIN_BITS)
-                .mapToObj(least -> new Part(
-                        "CASE WHEN %s THEN CAST(%s AS HUGEINT) END"
-                                .formatted(within(least, least + BIN_BITS), wholeUnits(least - FRACTION_BITS)),
-                        least - FRACTION_BITS))
-                .toList();
-    }
-
     private String wholeUnits(int power) {
         return "trunc(" + value + " * " + twoTo(-power) + ")";
     }
 
-    private String within(int least, int beyond) {
-        return "abs(%1$s) >= %2$s AND abs(%1$s) < %3$s".formatted(value, twoTo(least), twoTo(beyond));
+    private String isInRange() {
+        return "abs(%1$s) >= %2$s AND abs(%1$s) < %3$s".formatted(value, twoTo(LEAST), twoTo(BEYOND));
     }
 
     private String call(String function, String argument) {
-        return overFrame.apply(function + "(" + (distinct ? "DISTINCT " : "") + argument + ")");
+        return overFrame.apply(function + "(" + argument + ")");
     }
 
     private static String twoTo(int power) {

@@ -67,7 +67,7 @@ public final class SqlWriter {
             case Rel.Join r -> new JoinWriter(r, query(r.left()), query(r.right()), expressions).write();
             case Rel.Aggregate r -> aggregate(r);
             case Rel.Window r ->
-                new WindowWriter(r, expressions)
+                new FirstOccurrences(r, expressions)
                         .write(EqualValues.inOrderFor(
                                 Lists.map(r.calls(), WindowCall::call),
                                 r.input().columns(),

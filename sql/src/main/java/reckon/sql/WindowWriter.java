@@ -28,7 +28,7 @@ import reckon.plan.WindowCall.Unit;
  */
 record WindowWriter(Rel.Window window, ExprWriter expressions) {
     String write(String input) {
-        String calls = Sql.commas(window.calls(), call -> SqlWriter.as(call(call), call.result()));
+        String calls = Sql.commas(window.calls(), call -> SqlWriter.as(inTurn(call), call.result()));
         List<String> helpers = new ArrayList<>();
         String rows = input;
         for (SequencedMap<String, String> level : List.of(places(), edges())) {
@@ -108,9 +108,15 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
                 .toList();
     }
 
+    private String inTurn(WindowCall call) {
+        return FirstOccurrences.needsTurns(call)
+                ? sortedAs(FirstOccurrences.inTurn(window, window.keys()), call(call))
+                : call(call);
+    }
+
     private String call(WindowCall call) {
         Frame frame = call.frame();
-        List<SortKey> inner = FrameCalls.innerOrder(call.call());
+        List<SortKey> inner = FrameCalls.innerOrder(call);
         if (isRestatedInGroups(call)) {
             int index = framesInGroups().indexOf(frame);
             String byGroup = partitionBy(window.keys()) + " ORDER BY peer_group";
@@ -144,7 +150,7 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
 
     /** The order inside the call's parentheses, where the window's own cannot part the peers. */
     private List<SortKey> withOwnTies(WindowCall call) {
-        List<SortKey> inner = FrameCalls.innerOrder(call.call());
+        List<SortKey> inner = FrameCalls.innerOrder(call);
         return !needsTies(call)
                         || followsRows(call)
                         || call.call().distinct()
@@ -160,7 +166,7 @@ record WindowWriter(Rel.Window window, ExprWriter expressions) {
 
     /** Whether sorted rows settle its value. Which of two modes DuckDB shows also depends on the frames before. */
     private static boolean followsRows(WindowCall call) {
-        return FrameCalls.innerOrder(call.call()).isEmpty() && !call.function().equals("mode");
+        return FrameCalls.innerOrder(call).isEmpty() && !call.function().equals("mode");
     }
 
     /**

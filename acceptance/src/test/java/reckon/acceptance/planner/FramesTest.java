@@ -56,6 +56,7 @@ class FramesTest {
                 "ORDER BY day NULLS FIRST RANGE BETWEEN reach FOLLOWING AND UNBOUNDED FOLLOWING",
                 "ORDER BY day RANGE BETWEEN INTERVAL 1 MONTH PRECEDING AND INTERVAL 4 DAYS FOLLOWING EXCLUDE TIES",
                 "ORDER BY day GROUPS BETWEEN 3 PRECEDING AND 1 FOLLOWING EXCLUDE GROUP",
+                "ORDER BY day RANGE UNBOUNDED PRECEDING",
                 "ORDER BY day, id ROWS 20 PRECEDING"
             })
     void equalTheReferenceAndHaveTheSameBitsUnderAnyPlan(String frame) {
@@ -111,6 +112,17 @@ class FramesTest {
                                 .formatted(i, calls.get(i)))
                         .collect(Collectors.joining("\n")),
                 InProcess.OPTIONS);
+    }
+
+    @Test
+    void distinctValuesCountFromTheFirstOfIdenticalRows() {
+        engine.check("""
+                CREATE TABLE r AS
+                SELECT *, row_number() OVER w AS n, sum(DISTINCT reach::DOUBLE) OVER w AS s, list(DISTINCT tag ORDER BY tag) OVER w AS l,
+                       string_agg(DISTINCT reach, '|' ORDER BY reach DESC) FILTER (k > 3) OVER w AS t,
+                       list(DISTINCT k ORDER BY k) OVER (PARTITION BY tag) AS ks
+                FROM (SELECT k, reach, tag FROM 't/*.parquet')
+                WINDOW w AS (ORDER BY tag, reach, k ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)""", SPREAD);
     }
 
     /** DuckDB, and so the reference, gets the first of these frames wrong. */

@@ -1,7 +1,9 @@
 package reckon.planner.rewrite;
 
-import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Raising;
@@ -14,8 +16,8 @@ record FilterLanding(KnownPredicates known, Estimator estimator) {
     private static final double MAX_KEPT_SHARE = 0.8;
 
     Rel land(Rel rel, List<MovingFilter> filters) {
-        List<Expr> safe = new ArrayList<>();
-        List<Expr> raising = new ArrayList<>();
+        Terms safe = new Terms();
+        Set<Expr> raising = new LinkedHashSet<>();
         for (MovingFilter filter : filters) {
             Expr predicate = filter.predicate();
             if (filter.optional() || known.holds(rel, predicate) || raising.contains(predicate)) {
@@ -24,15 +26,15 @@ record FilterLanding(KnownPredicates known, Estimator estimator) {
             if (Raising.canRaise(predicate)) {
                 raising.add(predicate);
             } else {
-                add(safe, predicate);
+                safe.add(predicate);
             }
         }
         for (MovingFilter filter : filters) {
-            if (filter.optional() && pays(Rels.filter(rel, Lists.join(safe, raising)), filter.predicate())) {
-                add(safe, filter.predicate());
+            if (filter.optional() && pays(Rels.filter(rel, safe.then(raising)), filter.predicate())) {
+                safe.add(filter.predicate());
             }
         }
-        return Rels.filter(rel, Lists.join(safe, raising));
+        return Rels.filter(rel, safe.then(raising));
     }
 
     boolean pays(Rel rel, Expr predicate) {
@@ -40,10 +42,31 @@ record FilterLanding(KnownPredicates known, Estimator estimator) {
                 && estimator.rows(new Rel.Filter(rel, predicate)) <= MAX_KEPT_SHARE * estimator.rows(rel);
     }
 
-    private static void add(List<Expr> terms, Expr predicate) {
-        if (terms.stream().noneMatch(term -> ValueSet.implies(term, predicate))) {
-            terms.removeIf(term -> ValueSet.implies(predicate, term));
-            terms.add(predicate);
+    /** Predicates in the order added, of which none implies another. */
+    private static final class Terms {
+        private final Set<Expr> all = new LinkedHashSet<>();
+        /** Those that another predicate can imply. Only these are searched, so that a long list is not compared in pairs. */
+        private final Set<Expr> wide = new HashSet<>();
+
+        void add(Expr predicate) {
+            boolean isWide =
+                    predicate instanceof Expr.Or || ValueSet.of(predicate).isPresent();
+            if (all.contains(predicate)
+                    || (isWide && all.stream().anyMatch(term -> ValueSet.implies(term, predicate)))) {
+                return;
+            }
+            for (Expr implied : Lists.filter(List.copyOf(wide), term -> ValueSet.implies(predicate, term))) {
+                all.remove(implied);
+                wide.remove(implied);
+            }
+            all.add(predicate);
+            if (isWide) {
+                wide.add(predicate);
+            }
+        }
+
+        List<Expr> then(Set<Expr> more) {
+            return Lists.join(List.copyOf(all), List.copyOf(more));
         }
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Expr.Comparison;
@@ -80,24 +81,21 @@ final class Simplifier {
     }
 
     private static List<Expr> mergeValueSets(List<Expr> terms) {
+        Map<Expr, List<ValueSet>> bySubject = terms.stream()
+                .flatMap(term -> ValueSet.of(term).stream())
+                .collect(Collectors.groupingBy(ValueSet::subject, HashMap::new, Collectors.toList()));
         List<Expr> merged = new ArrayList<>();
-        Map<Expr, Integer> positions = new HashMap<>();
         for (Expr term : terms) {
             Optional<ValueSet> set = ValueSet.of(term);
-            Integer earlier = set.map(found -> positions.putIfAbsent(found.subject(), merged.size()))
-                    .orElse(null);
-            if (earlier == null) {
+            if (set.isEmpty()) {
                 merged.add(term);
-            } else {
-                ValueSet first = ValueSet.of(merged.get(earlier)).orElseThrow();
-                merged.set(
-                        earlier,
-                        new ValueSet(
-                                        first.subject(),
-                                        Lists.join(
-                                                first.values(),
-                                                set.orElseThrow().values()))
-                                .predicate());
+                continue;
+            }
+            List<ValueSet> sets = bySubject.remove(set.get().subject());
+            if (sets != null) {
+                List<Expr> values =
+                        sets.stream().flatMap(each -> each.values().stream()).toList();
+                merged.add(sets.size() == 1 ? term : new ValueSet(set.get().subject(), values).predicate());
             }
         }
         return merged;

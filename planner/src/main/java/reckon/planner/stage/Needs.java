@@ -53,15 +53,16 @@ final class Needs {
     /** Those that some of its readers need. Rows that are only counted keep their narrowest column. */
     List<Column> of(Node node, Predicate<Node> readers) {
         Set<Column> wanted = new HashSet<>();
+        List<Column> own = node.columns();
         byReader.getOrDefault(node, Map.of()).forEach((reader, columns) -> {
             if (readers.test(reader)) {
-                wanted.addAll(columns);
+                own.stream().filter(columns::contains).forEach(wanted::add);
             }
         });
         if (node.work() instanceof Node.Work.Exchange(Edge.Routing routing)) {
             wanted.addAll(routing.columns());
         }
-        List<Column> columns = Lists.distinct(Lists.filter(node.columns(), wanted::contains));
+        List<Column> columns = Lists.distinct(Lists.filter(own, wanted::contains));
         return columns.isEmpty()
                 ? needed.getOrDefault(node, node.columns()).stream()
                         .min(Comparator.comparingDouble(graph::width))

@@ -1,0 +1,89 @@
+package reckon.acceptance.known;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.planner.InProcess;
+import reckon.plan.ReckonException;
+import reckon.task.MemorySplit;
+
+/** Windows and aggregates that follow the plan, fail for memory or take too long. DuckDB has what a worker of 400 MiB gives it. */
+class WindowsAndGroupsTest {
+    private static InProcess engine;
+
+    @BeforeAll
+    static void writeInput(@TempDir Path folder) {
+        engine = new InProcess(folder, "UTC", MemorySplit.of(600L << 20, 2));
+        engine.write("t", 4, "SELECT i AS id, i % 7 AS k, i % 90 AS day, sqrt(i) AS x FROM range(5000) rows(i)");
+        engine.write("long", 1, "SELECT i AS id, md5(i::TEXT) AS name FROM range(1500000) rows(i)");
+        engine.write(
+                "wide",
+                4,
+                "SELECT i AS id, (hash(i) % 7)::INTEGER AS score, repeat(md5(i::TEXT), 32) AS text FROM range(200000) rows(i)");
+    }
+
+    @AfterAll
+    static void close() {
+        engine.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stddev(x)", "sum(x * 1e30)"})
+    void aFrameHasTheSameBitsUnderAnyPlan(String call) {
+        String sql = "CREATE TABLE r AS SELECT id, " + call
+                + " OVER (PARTITION BY id % 11 ORDER BY id ROWS 99 PRECEDING) AS v FROM 't/*.parquet'";
+        InProcess.Run whole = engine.run(sql, InProcess.OPTIONS);
+        InProcess.Run spread = engine.run(sql, InProcess.OPTIONS.withRowsPerTask(200));
+        ExpectedToFail.because("the last bits follow the plan", () -> engine.assertSameRows(whole, spread));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT len(list(name ORDER BY id)) AS n FROM 'long/*.parquet'", """
+                SELECT id, rank() OVER (ORDER BY score) AS place, sum(id) OVER (ORDER BY score) AS tied,
+                       sum(score) OVER (ORDER BY score, text ROWS UNBOUNDED PRECEDING) AS running
+                FROM 'wide/*.parquet'"""})
+    void aLargeGroupAndWindowsOverWideRowsSpill(String query) {
+        ExpectedToFail.because("the task runs out of memory", () -> {
+            try {
+                engine.run("CREATE TABLE r AS " + query, InProcess.OPTIONS);
+            } catch (ReckonException e) {
+                if (!String.valueOf(e.getMessage()).contains("Out of Memory")) {
+                    throw e;
+                }
+                throw new AssertionError(e);
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"mode(k)", "stddev(DISTINCT x)"})
+    void aFrameIsNotSortedForEachRow(String call) {
+        String sql = "CREATE TABLE r AS SELECT id, %s OVER (ORDER BY day RANGE 60 PRECEDING) AS v FROM 't/*.parquet'";
+        engine.run(sql.formatted("max(x)"), InProcess.OPTIONS);
+        long usual = taskNanos(sql.formatted("max(x)"));
+        long taken = taskNanos(sql.formatted(call));
+        ExpectedToFail.because(
+                "time grows with the square of the rows",
+                () -> assertThat(taken).isLessThan(5 * usual));
+    }
+
+    /** Processor time, which the machine's load does not change. */
+    private static long taskNanos(String sql) {
+        long before = taskNanos();
+        engine.run(sql, InProcess.OPTIONS);
+        return taskNanos() - before;
+    }
+
+    private static long taskNanos() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("task-"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
+    }
+}
