@@ -25,6 +25,7 @@ import reckon.s3.S3Store;
 /** A warehouse in a MinIO on a machine of its own, read through its manifests. The server fails like any node. */
 final class Bucket implements Shelves {
     private static final String NAME = "reckon";
+    static final String ID = "store";
     static final String WAREHOUSE = "s3://" + NAME + "/warehouse";
     static final String INPUT = "s3://" + NAME + "/input";
     static final String ENDPOINTS = "AWS_ENDPOINT_URL_S3";
@@ -60,7 +61,7 @@ final class Bucket implements Shelves {
         command.environment().putAll(Map.of("MINIO_ROOT_USER", USER, "MINIO_ROOT_PASSWORD", PASSWORD));
         Stream.of("UPDATE", "CALLHOME_ENABLE", "BROWSER")
                 .forEach(feature -> command.environment().put("MINIO_" + feature, "off"));
-        server = new Node("store", MACHINE, trial, command);
+        server = new Node(ID, MACHINE, trial, command);
         endpoint = URI.create("http://" + address);
         environment = Map.of(
                 ENDPOINTS,

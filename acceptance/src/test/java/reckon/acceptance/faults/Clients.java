@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +20,18 @@ import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Submits and cancels as scripts do, and records every answer. Safe for any thread. */
 final class Clients implements AutoCloseable {
     /** Short, so that clients often have to repeat a request whose outcome is unknown. */
     static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** With faults and a cancellation, a key may fail loudly. It must not keep failing. */
+    /** {@link FailureCheck} judges each failure. Even with causes, a key must not keep failing. */
     private static final int MOST_FAILURES = 5;
 
     /** A job that has been submitted. */
-    static final class Submission {
+    final class Submission {
         private final CompletableFuture<JsonNode> result = new CompletableFuture<>();
         private volatile JsonNode latest = ApiJson.MAPPER.createObjectNode();
 
@@ -43,8 +45,10 @@ final class Clients implements AutoCloseable {
             return result();
         }
 
+        /** For a test that has planted the cause. */
         String failure() {
             assertThat(result().path("state").asString()).as("%s", result()).isEqualTo("failed");
+            history.add(new Event.Doomed(result().path("run_id").asString()));
             return result().path("error").asString();
         }
 
@@ -79,9 +83,21 @@ final class Clients implements AutoCloseable {
 
     /** @param asked the coordinators, in the order in which the client tries them */
     Submission submit(Job job, Path input, List<Node> asked) {
+        return submit(job, request(job, input), asked);
+    }
+
+    Submission submit(Job job, Path input, List<Node> asked, Instant deadline) {
+        ObjectNode fields = ApiJson.MAPPER.valueToTree(request(job, input));
+        return submit(
+                job,
+                ApiJson.MAPPER.treeToValue(fields.put("deadline", deadline.toString()), PipelineRequest.class),
+                asked);
+    }
+
+    private Submission submit(Job job, PipelineRequest request, List<Node> asked) {
         Submission submission = new Submission();
         var _ = submission.result.completeAsync(
-                () -> Stream.generate(() -> attempt(job, input, asked, submission))
+                () -> Stream.generate(() -> attempt(job, request, asked, submission))
                         .flatMap(Optional::stream)
                         .findFirst()
                         .orElseThrow(),
@@ -105,6 +121,7 @@ final class Clients implements AutoCloseable {
     /** The run as the cancellation left it; empty if it is unknown or no majority answered. */
     Optional<Event.Run> cancel(String key) {
         long start = history.now();
+        history.add(new Event.Asked(start, "cancel " + key));
         try {
             Optional<Event.Run> run = cluster.client(PATIENCE)
                     .tryPost(Client.runPath(key) + "/cancel", Map.of())
@@ -122,7 +139,7 @@ final class Clients implements AutoCloseable {
         threads.close();
     }
 
-    private Optional<JsonNode> attempt(Job job, Path input, List<Node> asked, Submission submission) {
+    private Optional<JsonNode> attempt(Job job, PipelineRequest request, List<Node> asked, Submission submission) {
         long start = history.now();
         history.add(new Event.Submitted(start, job));
         Consumer<JsonNode> hear = run -> {
@@ -131,11 +148,11 @@ final class Clients implements AutoCloseable {
             requireOpen();
         };
         try {
-            JsonNode run = cluster.client(PATIENCE, asked).run(request(job, input), hear);
+            JsonNode run = cluster.client(PATIENCE, asked).run(request, hear);
             hear.accept(run);
             String error = run.path("error").asString("");
             // A night may show to be another's only once its rows have been read.
-            return Optional.of(run.path("refused").asBoolean(false) ? refusal(start, job, error) : run);
+            return Optional.of(Event.Run.of(run).refused() ? refusal(start, job, error) : run);
         } catch (NoMajorityException | ReckonException e) {
             String reason = String.valueOf(e.getMessage());
             // With every holder of a source down, nothing tells it from a misspelt path.

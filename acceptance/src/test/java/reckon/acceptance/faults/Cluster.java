@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.acceptance.cluster.Reckon;
 import reckon.client.Client;
@@ -21,10 +22,11 @@ import reckon.net.Credentials;
 import reckon.protocol.Topology;
 import tools.jackson.databind.JsonNode;
 
-/** Three coordinators and some workers, started as on real machines, and what they say of themselves. */
+/** Coordinators and some workers, started as on real machines, and what they say of themselves. */
 final class Cluster implements AutoCloseable {
     private static final int PORT = 7400;
-    private static final int FIRST_COORDINATOR = 11;
+    private static final int FIRST_DEBUG_PORT = 7500;
+    private static final int FIRST_COORDINATOR = 100;
     private static final int FIRST_WORKER = 21;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,17 +34,21 @@ final class Cluster implements AutoCloseable {
     final List<Node> coordinators = new CopyOnWriteArrayList<>();
     final List<Node> workers = new CopyOnWriteArrayList<>();
     final Setup setup;
+    final int majority;
     final Optional<Bucket> bucket;
     final Optional<FaultyGateways> gateways;
     final Optional<OwnDisks> disks;
     private final Path folder;
+    private final boolean takesTraps;
     private final Credentials credentials;
     private final Map<Node, Endpoint> endpoints = new ConcurrentHashMap<>();
     private final Thread atExit = new Thread(() -> nodes().forEach(Node::destroy));
 
-    Cluster(Path folder, Setup setup, Path input) throws IOException {
+    Cluster(Path folder, Setup setup, Path input, int size, boolean takesTraps) throws IOException {
         this.folder = folder;
         this.setup = setup;
+        this.takesTraps = takesTraps;
+        majority = size / 2 + 1;
         bucket = setup.store() == Setup.Store.FOLDER
                 ? Optional.empty()
                 : Optional.of(new Bucket(folder, network, warehouse()));
@@ -55,7 +61,7 @@ final class Cluster implements AutoCloseable {
                 : Optional.empty();
         credentials = Certificates.create(folder.resolve("credentials"), List.of());
         Runtime.getRuntime().addShutdownHook(atExit);
-        List<Integer> members = List.of(1, 2, 3);
+        List<Integer> members = IntStream.rangeClosed(1, size).boxed().toList();
         members.parallelStream()
                 .forEach(number -> Reckon.call(
                                 "coordinator", "init",
@@ -122,8 +128,17 @@ final class Cluster implements AutoCloseable {
                                 "--memory",
                                 memory),
                         Stream.of(options)));
+        if (takesTraps) {
+            node.debugAt(Address.parse(network.host(machine) + ":" + (FIRST_DEBUG_PORT + workers.size())));
+        }
         workers.add(node);
         return node;
+    }
+
+    /** From their next start on, as an operator does after a replacement. */
+    void setMembers(List<Integer> members) {
+        coordinators.forEach(node -> node.setOption("--members", asOption(members)));
+        workers.forEach(node -> node.setOption("--coordinators", addresses()));
     }
 
     Endpoint endpoint(Node coordinator) {

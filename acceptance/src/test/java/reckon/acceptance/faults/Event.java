@@ -1,6 +1,7 @@
 package reckon.acceptance.faults;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -16,6 +17,10 @@ sealed interface Event {
             return end < other.start;
         }
 
+        boolean overlaps(Span other) {
+            return !precedes(other) && !other.precedes(this);
+        }
+
         boolean contains(Span other) {
             return start <= other.start && other.end <= end;
         }
@@ -24,9 +29,13 @@ sealed interface Event {
     record Numbers(long first, long last) {}
 
     /** A run as the API describes it. */
-    record Run(String key, String id, String state, SortedMap<String, Numbers> series, String error) {
+    record Run(String key, String id, String state, SortedMap<String, Numbers> series, String error, boolean refused) {
         /** Committed, with numbers that are not shown yet. */
         static final String WITHHELD = "withheld";
+
+        Run(String key, String id, String state, SortedMap<String, Numbers> series, String error) {
+            this(key, id, state, series, error, false);
+        }
 
         static Run of(JsonNode run) {
             SortedMap<String, Numbers> series = new TreeMap<>();
@@ -43,11 +52,14 @@ sealed interface Event {
                             ? WITHHELD
                             : run.path("state").asString(),
                     series,
-                    run.path("error").asString(""));
+                    run.path("error").asString(""),
+                    run.path("refused").asBoolean(false)
+                            // The loser of a race to correct a night learns so at its commit.
+                            || run.path("error").asString("").contains("is already replaced by"));
         }
 
         boolean committed() {
-            return state.equals("committed") || state.equals("published") || isWithheld();
+            return state.equals("committed") || state.equals("published") || state.equals("void") || isWithheld();
         }
 
         boolean isWithheld() {
@@ -91,7 +103,25 @@ sealed interface Event {
 
     record Fault(long at, String what) implements Event {}
 
-    /** Throughout the span this coordinator was down, or had a link both ways with no other. */
+    /** A request that may end runs, whether or not it was answered: "cancel KEY", "void KEY" or "recover". */
+    record Asked(long at, String what) implements Event {}
+
+    /** A key was given this deadline, which passes no earlier than {@code at}. */
+    record Due(long at, String key, Instant deadline) implements Event {}
+
+    /** A directed test has planted a cause for this run to fail, and judges the message itself. */
+    record Doomed(String runId) implements Event {}
+
+    /** From the loss of most coordinators' disks until the recovery, status shows an old ledger. */
+    record OldLedger(Span span) implements Event {}
+
+    /** Throughout the span an old copy may have been in the warehouse's place. */
+    record OldWarehouse(Span span) implements Event {}
+
+    /** Outside such spans a worker could serve any leader, and the store every node. */
+    record Away(Span span, String node) implements Event {}
+
+    /** Throughout the span this coordinator was down, or had links both ways with too few others for a majority. */
     record Alone(Span span, String coordinator) implements Event {}
 
     /** Throughout the span every coordinator was alone. */

@@ -2,14 +2,18 @@ package reckon.acceptance.faults;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 
 /** Does things to a cluster, and records them with the spans in which coordinators had no majority. For one thread. */
@@ -20,10 +24,15 @@ final class Faults {
 
     private record Cut(int from, int to) {}
 
+    /** For a node that is woken or reached again to be heard. One that was started counts once the leader knows it. */
+    private static final long TO_BE_HEARD = FailureCheck.micros(5);
+
     private final Cluster cluster;
     private final History history;
     private final Set<Cut> cuts = new HashSet<>();
     private final Map<Node, Long> aloneSince = new LinkedHashMap<>();
+    private final Map<Node, Long> awaySince = new LinkedHashMap<>();
+    private final Set<Node> restarting = new HashSet<>();
 
     Faults(Cluster cluster, History history) {
         this.cluster = cluster;
@@ -31,6 +40,7 @@ final class Faults {
     }
 
     void kill(List<Node> nodes) {
+        restarting.addAll(nodes);
         change("kill " + nodes, () -> nodes.stream().filter(Node::isStarted).forEach(Node::kill));
     }
 
@@ -78,6 +88,37 @@ final class Faults {
         change("roll back " + node, () -> FileUtils.copyDirectory(backupOf(node).toFile(), node.folder.toFile()));
     }
 
+    /** Kills it, and deletes, cuts short or changes one file of its ledger. */
+    void damage(Node coordinator, Random random) {
+        kill(List.of(coordinator));
+        List<Path> files = Trial.filesUnder(coordinator.folder.resolve("ledger"))
+                .filter(file -> file.toFile().length() > 0)
+                .sorted()
+                .toList();
+        Path file = files.get(random.nextInt(files.size()));
+        // Most of an open segment of the log is padding.
+        int place = random.nextInt((int) Math.min(file.toFile().length(), 1 << random.nextInt(4, 18)));
+        String how = List.of("delete", "cut", "change").get(random.nextInt(3));
+        change("damage: %s %s at %d".formatted(how, file, place), () -> {
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[place] ^= 0x55;
+            if (how.equals("delete")) {
+                Files.delete(file);
+            } else {
+                Files.write(file, how.equals("cut") ? Arrays.copyOf(bytes, place) : bytes);
+            }
+        });
+    }
+
+    /** Until they are freed, it can make files but write nothing into any, not even into its log. */
+    void fillDisks(Node node) {
+        change("fill the disks of " + node, () -> node.limitFiles("0"));
+    }
+
+    void freeDisks(Node node) {
+        change("free the disks of " + node, () -> node.limitFiles("unlimited"));
+    }
+
     /** What the machines of the first nodes send to those of the others vanishes. Clients still reach all. */
     void cutOneWay(List<Node> from, List<Node> to) {
         change("cut " + from + " -> " + to, () -> {
@@ -114,6 +155,8 @@ final class Faults {
         heal();
         revive(cluster.nodes());
         cluster.awaitReady();
+        restarting.clear();
+        noteAbsences(history.now());
     }
 
     /** Whether every coordinator is alone. */
@@ -134,7 +177,11 @@ final class Faults {
             throw new UncheckedIOException(e);
         }
         List<Node> alone = cluster.coordinators.stream()
-                .filter(node -> cluster.followersOf(node).stream().noneMatch(other -> areInTouch(node, other)))
+                .filter(node -> 1
+                                + cluster.followersOf(node).stream()
+                                        .filter(other -> areInTouch(node, other))
+                                        .count()
+                        < cluster.majority)
                 .toList();
         if (isOutage() && !alone.containsAll(cluster.coordinators)) {
             history.add(new Event.Outage(new Event.Span(Collections.max(aloneSince.values()), before)));
@@ -146,13 +193,45 @@ final class Faults {
         });
         aloneSince.keySet().retainAll(alone);
         alone.forEach(node -> aloneSince.putIfAbsent(node, history.now()));
+        noteAbsences(before);
+    }
+
+    /** Unlike the spans of coordinators, these excuse failures, and so never claim less than is possible. */
+    private void noteAbsences(long before) {
+        List<Node> away = Stream.concat(
+                        cluster.workers.stream().filter(this::cannotWork),
+                        cluster.store().stream()
+                                .filter(store -> isDown(store)
+                                        || cluster.nodes().stream().anyMatch(node -> areParted(node, store))))
+                .toList();
+        awaySince.forEach((node, since) -> {
+            if (!away.contains(node)) {
+                history.add(new Event.Away(new Event.Span(since, history.now() + TO_BE_HEARD), node.id));
+            }
+        });
+        awaySince.keySet().retainAll(away);
+        away.forEach(node -> awaySince.putIfAbsent(node, before));
+    }
+
+    /** A worker that cannot use the warehouse gets no work. */
+    private boolean cannotWork(Node worker) {
+        return isDown(worker)
+                || cluster.store().stream().anyMatch(store -> isDown(store) || areParted(worker, store))
+                || cluster.coordinators.stream()
+                        .anyMatch(other -> areParted(worker, other) && !aloneSince.containsKey(other));
+    }
+
+    private boolean isDown(Node node) {
+        return node.isPaused() || restarting.contains(node);
+    }
+
+    private boolean areParted(Node one, Node other) {
+        return cuts.contains(new Cut(one.machine, other.machine)) || cuts.contains(new Cut(other.machine, one.machine));
     }
 
     /** An entry and its acknowledgement need both ways. */
     private boolean areInTouch(Node one, Node other) {
-        boolean parted = cuts.contains(new Cut(one.machine, other.machine))
-                || cuts.contains(new Cut(other.machine, one.machine));
-        return one.isAwake() && other.isAwake() && !parted;
+        return one.isAwake() && other.isAwake() && !areParted(one, other);
     }
 
     private static Path backupOf(Node node) {

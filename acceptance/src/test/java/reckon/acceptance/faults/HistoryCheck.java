@@ -27,6 +27,8 @@ final class HistoryCheck {
     private final List<Event.Status> statuses;
     private final List<Event.Listing> listings;
     private final List<Event.Retired> retirements;
+    private final List<Event.OldLedger> oldLedgers;
+    private final Set<String> voided;
     private final List<Report> reports = new ArrayList<>();
     private final SortedMap<String, Event.Run> finalRuns = new TreeMap<>();
     private final SortedMap<String, SortedMap<String, Long>> finalFiles;
@@ -39,13 +41,19 @@ final class HistoryCheck {
         statuses = History.only(Event.Status.class, events);
         listings = History.only(Event.Listing.class, events);
         retirements = History.only(Event.Retired.class, events);
+        oldLedgers = History.only(Event.OldLedger.class, events);
+        voided = History.only(Event.Asked.class, events).stream()
+                .map(Event.Asked::what)
+                .filter(what -> what.startsWith("void "))
+                .map(what -> what.substring("void ".length()))
+                .collect(Collectors.toSet());
         statuses.getLast().runs().forEach(run -> finalRuns.put(run.key(), run));
         finalFiles = finalFilesOf(events);
         events.forEach(this::gather);
     }
 
     static List<Violation> of(List<Event> events) {
-        HistoryCheck check = new HistoryCheck(events);
+        HistoryCheck check = new HistoryCheck(withoutOldViews(events));
         check.listingsShowWholeRunsForGood();
         check.outputNamesWholeRunsForGood();
         check.retiredRunsAreGone();
@@ -57,6 +65,25 @@ final class HistoryCheck {
         check.cancellingDecides();
         check.everyRunEnds();
         return List.copyOf(check.violations.values());
+    }
+
+    /** What an old ledger or an old copy of the warehouse showed. What clients were told meanwhile still counts. */
+    private static List<Event> withoutOldViews(List<Event> events) {
+        List<Event.Span> oldWarehouse = History.only(Event.OldWarehouse.class, events).stream()
+                .map(Event.OldWarehouse::span)
+                .toList();
+        List<Event.Span> oldLedger = History.only(Event.OldLedger.class, events).stream()
+                .map(Event.OldLedger::span)
+                .toList();
+        return events.stream()
+                .filter(event -> switch (event) {
+                    case Event.Listing listing -> oldWarehouse.stream().noneMatch(listing.span()::overlaps);
+                    case Event.Output output -> oldWarehouse.stream().noneMatch(output.span()::overlaps);
+                    case Event.Status status ->
+                        Stream.concat(oldWarehouse.stream(), oldLedger.stream()).noneMatch(status.span()::overlaps);
+                    default -> true;
+                })
+                .toList();
     }
 
     /** For each published key, the job whose client was told so, or failing that the first job with the key. */
@@ -102,12 +129,26 @@ final class HistoryCheck {
                     Event.Unanswered _,
                     Event.Retired _,
                     Event.Fault _,
+                    Event.Asked _,
+                    Event.Due _,
+                    Event.Doomed _,
+                    Event.Away _,
+                    Event.OldLedger _,
+                    Event.OldWarehouse _,
                     Event.Alone _,
                     Event.Outage _ -> {}
         }
     }
 
+    private boolean isBeforeARecovery(Event.Span span) {
+        return oldLedgers.stream().anyMatch(old -> span.start() <= old.span().end());
+    }
+
+    /** A recovery may lose a run until its numbers have been shown. */
     private void report(Event.Span span, Event.Run run) {
+        if (run.isWithheld() && isBeforeARecovery(span)) {
+            return;
+        }
         reports.add(new Report(span, run));
         if (run.committed()) {
             learn(new Knowledge(span, run.key(), run.state().equals("published")));
@@ -190,7 +231,9 @@ final class HistoryCheck {
             if (report.run().id().isEmpty()) {
                 continue;
             }
-            firstAdmitted.putIfAbsent(report.run().key(), report);
+            if (!isBeforeARecovery(report.span())) {
+                firstAdmitted.putIfAbsent(report.run().key(), report);
+            }
             if (report.run().state().equals("failed")) {
                 firstFailed.putIfAbsent(report.run().id(), report);
             }
@@ -257,6 +300,9 @@ final class HistoryCheck {
     /** At every moment, each series runs from 1 to its end through the committed runs, without a gap or an overlap. */
     private void numbersFollowEachOther() {
         for (Event.Status status : statuses) {
+            if (isBeforeARecovery(status.span()) && status.runs().stream().anyMatch(Event.Run::isWithheld)) {
+                continue;
+            }
             SortedMap<String, List<Event.Numbers>> drawn = new TreeMap<>();
             status.runs().stream()
                     .filter(Event.Run::committed)
@@ -321,7 +367,9 @@ final class HistoryCheck {
         Map<String, String> keyOfNight = new HashMap<>();
         for (Event.Told told : History.only(Event.Told.class, events)) {
             Job job = told.job();
-            if (told.run().committed()) {
+            if (told.run().committed()
+                    && !voided.contains(job.key())
+                    && !(told.run().isWithheld() && isBeforeARecovery(told.span()))) {
                 Job winner = published.getOrDefault(job.key(), job);
                 if (!winner.night().equals(job.night()) || !winner.order().equals(job.order())) {
                     broke(Violation.Promise.BILLED_ONCE, job.key() + " was published for two nights", told.span());
@@ -342,6 +390,8 @@ final class HistoryCheck {
             Job job = refused.job();
             // BillCheck knows what a book's jobs may be refused for.
             if (job.order().isEmpty()
+                    && !FailureCheck.missedItsDeadline(
+                            events, job.key(), refused.reason(), refused.span().end())
                     && sent.stream()
                             .noneMatch(rival -> rival.key().equals(job.key())
                                     != rival.night().equals(job.night()))) {
@@ -368,13 +418,14 @@ final class HistoryCheck {
     private void everyRunEnds() {
         Event.Span end = statuses.getLast().span();
         for (Event.Run run : finalRuns.values()) {
-            if (!run.state().equals("published") && !run.state().equals("failed")) {
+            List<String> ends = voided.contains(run.key()) ? List.of("void") : List.of("published", "failed");
+            if (!ends.contains(run.state())) {
                 broke(Violation.Promise.FINISHES, run.key() + " is still " + run.state(), end);
             }
         }
         finalFiles.keySet().stream()
                 .filter(key ->
-                        !finalRuns.containsKey(key) || !finalRuns.get(key).committed())
+                        !finalRuns.containsKey(key) || !finalRuns.get(key).committed() || voided.contains(key))
                 .forEach(key -> broke(
                         Violation.Promise.WHOLE_AND_AFTER_COMMIT, key + " is visible, and was never committed", end));
     }

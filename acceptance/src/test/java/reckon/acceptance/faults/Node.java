@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.local.Installation;
+import reckon.net.Address;
 
 /** One coordinator, worker or store. Each fault returns only once the system confirms that it has taken effect. */
 final class Node {
@@ -23,10 +24,11 @@ final class Node {
     final String id;
     final int machine;
     final Path folder;
-    private final Path log;
+    final Path log;
     private final ProcessBuilder command;
     private volatile @Nullable Process process;
     private volatile boolean paused;
+    private @Nullable Address debugAddress;
 
     Node(String id, int machine, Path trial, List<String> wrapper, List<String> arguments) {
         this(id, machine, trial, Installation.reckon(wrapper, arguments));
@@ -50,6 +52,25 @@ final class Node {
     /** From its next start on. */
     void setProperty(String name, String value) {
         command.environment().merge("RECKON_JAVA_OPTIONS", " -D" + name + "=" + value, String::concat);
+    }
+
+    /** From its next start on. */
+    void setOption(String name, String value) {
+        command.command().set(command.command().indexOf(name) + 1, value);
+    }
+
+    /** From its next start on. */
+    void debugAt(Address address) {
+        debugAddress = address;
+        command.environment()
+                .merge(
+                        "RECKON_JAVA_OPTIONS",
+                        " -agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=" + address,
+                        String::concat);
+    }
+
+    Address debugAddress() {
+        return Objects.requireNonNull(debugAddress, id + " takes no debugger");
     }
 
     boolean isStarted() {
@@ -88,6 +109,10 @@ final class Node {
     void resume() {
         paused = false;
         signal("CONT");
+    }
+
+    void limitFiles(String bytes) {
+        Shell.run(List.of(), "prlimit", "--pid=" + pid(), "--fsize=" + bytes + ":");
     }
 
     /** Whether it has a file open under the folder. */

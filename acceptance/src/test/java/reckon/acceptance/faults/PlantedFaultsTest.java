@@ -3,7 +3,9 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.sql.Sql;
 
@@ -31,6 +35,8 @@ import reckon.sql.Sql;
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("PlantedFaultsTest")
 class PlantedFaultsTest {
+    private static final long MUCH_LATER = FailureCheck.micros(100_000);
+
     private static Trial trial;
     private static List<Event> sound;
 
@@ -272,6 +278,89 @@ class PlantedFaultsTest {
                 .containsExactly(Violation.Promise.FINISHES);
     }
 
+    @Test
+    void anotherTypeInOneFileOfSeveral(@TempDir Path copy) throws IOException {
+        assertThat(withRows(
+                        copy,
+                        "second",
+                        "copies",
+                        "FROM sound WHERE id <> 5",
+                        "SELECT * REPLACE (CAST(id AS INTEGER) AS id) FROM sound WHERE id = 5"))
+                .containsExactly(Violation.Promise.EQUAL_TO_ONE_MACHINE);
+    }
+
+    /** Its key is published afterwards, and no fault of the trial can have caused it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Internal error in the scheduler: java.lang.IllegalStateException",
+                "No worker has been reachable for 30 s",
+                "No machine with input file a.csv is alive; it is on MACHINE",
+                "Gave up on task 1 of stage 2 after 5 failures: a block is damaged",
+                "The disk of every worker is full",
+                "The deadline 2027-01-05T06:00:00Z passed while the run waited for its plan",
+                "The ledger was recovered from its warehouse",
+                "Cancelled"
+            })
+    void oneNeedlessFailure(String error) {
+        assertThat(withFailure(error)).singleElement().asString().contains("second failed needlessly");
+    }
+
+    @Test
+    void aFailureAfterAFaultThatWasTooShortTooNarrowOrLongOver() {
+        String noWorker = "No worker has been reachable for 30 s";
+        String noMachine = "No machine with input file a.csv is alive; it is on MACHINE";
+        assertThat(withFailure(noWorker, away("w0", 30, 0), away("w1", 30, 0))).isEmpty();
+        assertThat(withFailure(noMachine, away("w0", 15, 0))).isEmpty();
+
+        assertThat(withFailure(noWorker, away("w0", 30, 0), away("w1", 20, 0))).hasSize(1);
+        assertThat(withFailure(noWorker, away("w0", 90, 60), away("w1", 90, 60)))
+                .hasSize(1);
+        assertThat(withFailure(noWorker, away("w0", 30, 0))).hasSize(1);
+        assertThat(withFailure(noMachine, away("w1", 15, 0))).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-05T06:00:00.000Z WARN IdleWarmUp - The warm-up failed",
+                "2027-01-05T06:00:00.000Z ERROR Inbound - Dropped a Report from w1",
+                "2027-01-05T06:00:00.000Z WARN Publisher - The warehouse fails\njava.lang.NullPointerException",
+                "Exception in thread \"commit\" java.lang.IllegalStateException"
+            })
+    void anErrorInALog(String record, @TempDir Path copy) throws IOException {
+        Path log = Files.copy(trial.cluster.workers.getFirst().log, copy.resolve("w0.log"));
+        Files.writeString(log, "\n" + record + "\n", StandardOpenOption.APPEND);
+
+        assertThat(trial.logs()).hasSize(5);
+        assertThat(LogCheck.of(List.of(log))).hasSize(1);
+    }
+
+    /** Long after the trial, so that its own pauses play no part. */
+    private static List<Violation> withFailure(String error, Event... causes) {
+        String named = error.replace("MACHINE", String.valueOf(trial.machines().get("w0")));
+        Event.Span end = new Event.Span(MUCH_LATER, MUCH_LATER);
+        Stream<Event> failure = Stream.of(
+                new Event.Status(
+                        end,
+                        "c1",
+                        List.of(new Event.Run("second", "planted", "running", new TreeMap<>(), "")),
+                        new TreeMap<>()),
+                new Event.Told(
+                        end,
+                        Job.of("second", Pipeline.RECEIPTS),
+                        new Event.Run("second", "planted", "failed", new TreeMap<>(), named)));
+        return FailureCheck.of(with(Stream.concat(failure, Stream.of(causes)).toArray(Event[]::new)), trial.machines());
+    }
+
+    private static Event away(String worker, int fromSecondsBefore, int toSecondsBefore) {
+        return new Event.Away(
+                new Event.Span(
+                        MUCH_LATER - FailureCheck.micros(fromSecondsBefore),
+                        MUCH_LATER - FailureCheck.micros(toSecondsBefore)),
+                worker);
+    }
+
     private static Job jobOf(Book.Story story, String key) {
         return Objects.requireNonNull(HistoryCheck.jobsOf(sound).get("book" + story.ordinal() + "-" + key));
     }
@@ -320,14 +409,20 @@ class PlantedFaultsTest {
         return promisesOf(HistoryCheck.of(with(planted)));
     }
 
-    private static List<Violation.Promise> withRows(Path copy, String key, String table, String query)
+    /** @param queries one for each file of the table */
+    private static List<Violation.Promise> withRows(Path copy, String key, String table, String... queries)
             throws IOException {
         Path run = trial.cluster.warehouse().resolve(key);
         FileUtils.copyDirectory(run.toFile(), copy.resolve(key).toFile());
         Path spoilt = copy.resolve(key).resolve(table);
         FileUtils.cleanDirectory(spoilt.toFile());
-        RunningCluster.rows("COPY (WITH sound AS (FROM read_parquet(%s)) %s) TO %s"
-                .formatted(Sql.literal(run.resolve(table) + "/*"), query, Sql.literal(spoilt + "/part.parquet")));
+        for (int file = 0; file < queries.length; file++) {
+            RunningCluster.rows("COPY (WITH sound AS (FROM read_parquet(%s)) %s) TO %s"
+                    .formatted(
+                            Sql.literal(run.resolve(table) + "/*"),
+                            queries[file],
+                            Sql.literal(spoilt + "/" + file + ".parquet")));
+        }
         List<Event> ofKey = sound.stream()
                 .filter(event -> !(event instanceof Event.Submitted sent
                         && !sent.job().key().equals(key)))

@@ -42,7 +42,7 @@ class RandomFaultsTest {
 
     private static void run(long seed, int nights) throws IOException {
         Setup setup = Setup.of(seed);
-        try (Trial trial = new Trial("seed-" + seed, setup)) {
+        try (Trial trial = new Trial("seed-" + seed, setup, 3, false)) {
             trial.start();
             trial.cluster.gateways.ifPresent(gateways -> gateways.spoilAtRandom(new Random(seed)));
             Wait.millis(setup.idleMillis());
@@ -122,7 +122,7 @@ class RandomFaultsTest {
                 .count();
     }
 
-    private static List<String> failures(List<Event> events) {
+    static List<String> failures(List<Event> events) {
         List<String> refusals = History.only(Event.Refused.class, events).stream()
                 .map(Event.Refused::reason)
                 .toList();

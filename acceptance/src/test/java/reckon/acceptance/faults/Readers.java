@@ -2,6 +2,7 @@ package reckon.acceptance.faults;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -9,6 +10,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.client.Client;
 import tools.jackson.databind.JsonNode;
 
@@ -33,10 +35,15 @@ final class Readers implements AutoCloseable {
         shelves = cluster.bucket.<Shelves>map(bucket -> bucket).orElse(new Shelves.InFolder(cluster.warehouse()));
         listings = new Changes(history);
         loop(GLOB_PAUSE_MILLIS, this::glob);
-        for (Node coordinator : cluster.coordinators) {
-            loop(ASK_PAUSE_MILLIS, () -> askStatus(coordinator));
-            loop(ASK_PAUSE_MILLIS, () -> askOutput(coordinator));
-        }
+        IntStream.range(0, cluster.coordinators.size()).forEach(place -> {
+            loop(ASK_PAUSE_MILLIS, () -> coordinatorAt(place).ifPresent(this::askStatus));
+            loop(ASK_PAUSE_MILLIS, () -> coordinatorAt(place).ifPresent(this::askOutput));
+        });
+    }
+
+    /** Coordinators may be replaced. */
+    private Optional<Node> coordinatorAt(int place) {
+        return cluster.coordinators.stream().skip(place).findFirst();
     }
 
     /** Ends with one look at the warehouse that reads every file anew. */

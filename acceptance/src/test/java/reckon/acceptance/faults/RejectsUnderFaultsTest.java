@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
-import reckon.client.Client;
 import reckon.sql.Sql;
 import tools.jackson.databind.JsonNode;
 
@@ -97,31 +95,16 @@ class RejectsUnderFaultsTest {
     }
 
     /** Holds a run that has read some files and is reading others, and lets the fault fall on it or on a busy worker. */
-    private JsonNode strike(String name, Consumer<Node> fault) {
-        Client client = trial.cluster.client(Wait.LIMIT);
-        for (int tries = 0; tries < Caught.MOST_TRIES; tries++) {
-            String key = name + "-" + tries;
-            CompletableFuture<JsonNode> run = submit(key);
-            Wait.until(
-                    "the run has made progress",
-                    () -> run.isDone()
-                            || client.get(Client.runPath(key))
-                                    .filter(status -> status.path("progress").asDouble() > 0)
-                                    .isPresent());
-            List<Node> awake =
-                    trial.cluster.workers.stream().filter(Node::isAwake).toList();
-            trial.faults.pause(awake);
-            Wait.millis(Caught.REPORTS_ARRIVE_MILLIS);
-            Optional<Node> busy = Caught.busy(trial, client, key).findFirst();
-            busy.ifPresent(fault);
-            trial.faults.revive(awake.stream().filter(Node::isPaused).toList());
-            JsonNode result = Wait.resultOf(run);
-            if (busy.isPresent()) {
-                return result;
-            }
-            var _ = check(result);
+    private JsonNode strike(String key, Consumer<Node> fault) {
+        CompletableFuture<JsonNode> run;
+        try (Trap trap = new Trap(trial.cluster.workers, Trap.Place.BEFORE_THE_REPORT)) {
+            run = submit(key);
+            fault.accept(Caught.hold(
+                    trial, trap, key, (status, _) -> status.path("progress").asDouble() > 0, run::isDone));
         }
-        throw new AssertionError("no run could be caught, so the fault never fired");
+        trial.faults.revive(
+                trial.cluster.workers.stream().filter(Node::isPaused).toList());
+        return Wait.resultOf(run);
     }
 
     /** Returns the whole table of rejects, with their causes. */

@@ -9,9 +9,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -70,7 +72,20 @@ final class RowCheck {
             for (Path table : entries.filter(Files::isDirectory).toList()) {
                 database.execute("CREATE VIEW published.%s AS FROM read_parquet(%s)"
                         .formatted(Sql.identifier(table.getFileName().toString()), Sql.literal(table + "/*")));
+                filesHaveTheSameColumns(table);
             }
+        }
+    }
+
+    /** A glob takes its types from the first file, and casts the others to them. */
+    private void filesHaveTheSameColumns(Path table) throws SQLException {
+        Set<List<String>> shapes = new LinkedHashSet<>();
+        for (Path file : Trial.filesUnder(table).toList()) {
+            shapes.add(column("SELECT column_name || ' ' || column_type FROM (DESCRIBE FROM read_parquet(%s))"
+                    .formatted(Sql.literal(file.toString()))));
+        }
+        if (shapes.size() > 1) {
+            differs("has files with different columns in " + table.getFileName() + ": " + shapes);
         }
     }
 

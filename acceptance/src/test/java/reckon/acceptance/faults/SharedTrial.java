@@ -54,24 +54,13 @@ abstract class SharedTrial {
         var _ = assertRepeatsWorkOfLostWorker(job, progress, victim -> faults.wipe(List.of(victim)));
     }
 
-    /**
-     * Strikes a paused, busy worker, which stays away until the run is published. If it turns out to have finished all
-     * that it had begun, the fault has missed, and another night is tried.
-     */
+    /** Strikes a paused, busy worker, which stays away until the run is published. */
     JsonNode assertRepeatsWorkOfLostWorker(Job job, double progress, Consumer<Node> strike) {
-        for (int tries = 0; tries < Caught.MOST_TRIES; tries++) {
-            Caught run =
-                    Caught.atProgress(trial, job.named(job.key() + "-" + tries, job.night() + "-" + tries), progress);
-            Node victim = run.busy().getFirst();
-            strike.accept(victim);
-            JsonNode published = run.publishedWithout(List.of(victim));
-            if (!run.hadFinished(victim)) {
-                assertWorkWasRepeated(published);
-                return published;
-            }
-            faults.calm();
-        }
-        throw new AssertionError("no worker was lost with unfinished work of " + job);
+        Caught run = Caught.atProgress(trial, job, progress);
+        strike.accept(run.busy());
+        JsonNode published = run.publishedWithout(List.of(run.busy()));
+        assertWorkWasRepeated(published);
+        return published;
     }
 
     static void assertWorkWasRepeated(JsonNode run) {

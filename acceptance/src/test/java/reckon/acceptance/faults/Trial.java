@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -37,11 +39,16 @@ final class Trial implements AutoCloseable {
     }
 
     Trial(String name, Setup setup) throws IOException {
+        this(name, setup, 3, true);
+    }
+
+    /** @param takesTraps whether the workers have the debugger's agent that a {@link Trap} needs */
+    Trial(String name, Setup setup, int coordinators, boolean takesTraps) throws IOException {
         input = setup.input().folder();
         FileUtils.deleteDirectory(Input.TRIALS.resolve(name).toFile());
         folder = Files.createDirectories(Input.TRIALS.resolve(name)).toRealPath();
         history = new History(folder.resolve("history.jsonl"));
-        cluster = new Cluster(folder, setup, input);
+        cluster = new Cluster(folder, setup, input, coordinators, takesTraps);
         setup.machines().forEach(machine -> cluster.addWorker(machine, MEMORY));
         faults = new Faults(cluster, history);
         clients = new Clients(cluster, history);
@@ -111,9 +118,24 @@ final class Trial implements AutoCloseable {
     List<Violation> violations(List<Event> events) {
         return Stream.of(
                         HistoryCheck.of(events),
+                        FailureCheck.of(events, machines()),
+                        LogCheck.of(logs()),
                         RowCheck.of(events, this::tablesOf, input),
                         BillCheck.of(events, this::chargesOf))
                 .flatMap(List::stream)
+                .toList();
+    }
+
+    /** The address of each worker's machine. */
+    Map<String, String> machines() {
+        return cluster.workers.stream()
+                .collect(Collectors.toMap(worker -> worker.id, worker -> cluster.network.host(worker.machine)));
+    }
+
+    /** Also of coordinators that were replaced. */
+    List<Path> logs() {
+        return filesUnder(folder.resolve("logs"))
+                .filter(log -> cluster.store().stream().noneMatch(store -> store.log.equals(log)))
                 .toList();
     }
 

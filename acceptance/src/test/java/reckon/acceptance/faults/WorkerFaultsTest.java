@@ -80,7 +80,7 @@ class WorkerFaultsTest extends SharedTrial {
     @Test
     void aZombieWriterChangesNothing() {
         Caught run = Caught.whileWriting(trial, Job.of("zombie", Pipeline.BILLING));
-        Node zombie = run.busy().getFirst();
+        Node zombie = run.busy();
         assertWorkWasRepeated(run.publishedWithout(List.of(zombie)));
         assertThat(zombie.writesUnder(cluster.staging())).isTrue();
         faults.calm();
@@ -90,9 +90,9 @@ class WorkerFaultsTest extends SharedTrial {
     @Test
     void halfWrittenFilesAreNeverVisible() {
         Caught run = Caught.whileWriting(trial, Job.of("partial", Pipeline.REPORT));
-        faults.kill(run.busy());
+        faults.kill(List.of(run.busy()));
         assertThat(Trial.filesUnder(cluster.staging().resolve(run.runId()))).isNotEmpty();
-        faults.revive(run.busy());
+        faults.revive(List.of(run.busy()));
         assertWorkWasRepeated(run.published());
     }
 
@@ -105,17 +105,14 @@ class WorkerFaultsTest extends SharedTrial {
         assertThat(trial.clients.cancel(dying.job().key()).map(Event.Run::state))
                 .contains("failed");
         dying.goOnWithout(List.of());
-        // A try that slipped past the moment was published, with numbers of its own.
-        long slipped = 700L * Integer.parseInt(dying.job().key().substring("dying-".length()));
         Stream.of("left", "right")
                 .map(key -> trial.submit(Job.of(key, Pipeline.RECEIPTS).numbering(500)))
                 .toList()
                 .forEach(Clients.Submission::published);
         assertThat(RunningCluster.rows("SELECT no FROM read_parquet("
                         + Sql.literal(cluster.warehouse() + "/*/receipts/*.parquet") + ") ORDER BY no"))
-                .isEqualTo(LongStream.rangeClosed(1, 2000 + slipped)
-                        .mapToObj(Long::toString)
-                        .toList());
+                .isEqualTo(
+                        LongStream.rangeClosed(1, 2000).mapToObj(Long::toString).toList());
     }
 
     @ParameterizedTest
@@ -150,7 +147,7 @@ class WorkerFaultsTest extends SharedTrial {
     @Test
     void aWorkerIsFiveTimesSlower() {
         Caught run = Caught.atProgress(trial, Job.of("slow", Pipeline.BILLING), 0.1);
-        List<Node> slow = List.of(run.busy().getFirst());
+        List<Node> slow = List.of(run.busy());
         run.goOnWithout(slow);
         Wait.until("the run has ended", () -> {
             Wait.millis(200);
@@ -163,7 +160,7 @@ class WorkerFaultsTest extends SharedTrial {
     }
 
     private void destroyOneWorker(Caught run) {
-        faults.wipe(List.of(run.busy().getFirst()));
+        faults.wipe(List.of(run.busy()));
         assertWorkWasRepeated(run.published());
     }
 }
