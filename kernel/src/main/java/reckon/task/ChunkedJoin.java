@@ -21,6 +21,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
 import reckon.plan.Type;
+import reckon.sql.MarkJoins;
 
 /**
  * The last resort of every join. All left rows meet one chunk of the right rows after another, and a bit for each
@@ -72,7 +73,7 @@ final class ChunkedJoin {
     /** The rows of the result that one chunk decides. */
     private BatchStream meet(HeldRows chunk) {
         List<Column> wanted = whole.wanted();
-        return switch (join.kind()) {
+        return switch (whole.marksMatches() ? JoinKind.SEMI : join.kind()) {
             case INNER -> query(JoinKind.INNER, chunk, wanted);
             case LEFT, SINGLE, FULL -> {
                 JoinKind kind = join.kind() == JoinKind.FULL ? JoinKind.FULL : JoinKind.LEFT;
@@ -104,8 +105,8 @@ final class ChunkedJoin {
                 new Rel.Values(leftLayout, List.of()),
                 new Rel.Values(Lists.join(join.right().columns(), List.of(PRESENT)), List.of()),
                 join.keys(),
-                join.condition(),
-                join.mark());
+                whole.marksMatches() ? MarkJoins.matching(join) : join.condition(),
+                kind == JoinKind.MARK ? join.mark() : null);
         BatchStream leftRows = task.whileWanted(left.read(false, Batches.positions(leftLayout, heldLayout())));
         return new SqlJoin(task, whole.sql(), one, wanted).runFitting(leftRows, chunk);
     }

@@ -7,10 +7,12 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
+import reckon.columns.Vectors;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKey;
+import reckon.sql.MarkJoins;
 
 /**
  * Runs any join in DuckDB, within the task's {@link JoinRoom}. If the right side does not fit, both sides are split by key
@@ -24,7 +26,32 @@ record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) 
     private static final int LEAST_SORTED_ROWS = 2000;
 
     BatchStream run(BatchStream left, BatchStream right) {
+        if (join.kind() == Rel.JoinKind.FULL
+                && join.keys().isEmpty()
+                && !join.condition().makesChoice()) {
+            return runBothWays(task.hold().addAll(left), task.hold().addAll(right));
+        }
         return run(left, right, splittingKeys().isEmpty() ? 0 : SPLITS);
+    }
+
+    /** A full join on ranges would sort all left rows at once. A left join and an anti join can take them in runs. */
+    private BatchStream runBothWays(HeldRows left, HeldRows right) {
+        Rel.Join outer = new Rel.Join(Rel.JoinKind.LEFT, join.left(), join.right(), List.of(), join.condition(), null);
+        Rel.Join anti = new Rel.Join(Rel.JoinKind.ANTI, join.right(), join.left(), List.of(), join.condition(), null);
+        List<Column> ofRight = Layouts.only(join.right().columns(), wanted);
+        List<Column> ofLeft = Layouts.only(join.left().columns(), wanted);
+        BatchStream unmatched = Streams.map(
+                Streams.lazy(() -> new SqlJoin(task, sql, anti, ofRight).run(right.take(), left.take())),
+                batch ->
+                        Batches.extend(batch, Lists.map(ofLeft, column -> Vectors.nulls(column.type(), batch.rows()))));
+        return Streams.followedBy(
+                new SqlJoin(task, sql, outer, wanted).run(left.read(), right.read()),
+                Streams.pick(unmatched, Lists.join(ofRight, ofLeft), wanted));
+    }
+
+    /** An EXISTS without keys. DuckDB compares all pairs to make marks, but not to find the same rows by a semi join. */
+    boolean marksMatches() {
+        return join.kind() == Rel.JoinKind.MARK && join.keys().isEmpty() && MarkJoins.isNeverNull(join);
     }
 
     private BatchStream run(BatchStream left, BatchStream right, int splitsLeft) {
@@ -34,7 +61,7 @@ record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) 
         for (Batch batch = right.next(); batch != null; batch = right.next()) {
             held.add(batch);
             bytes += bytesOfRight(batch);
-            if (bytes > room.offerBytes()) {
+            if (bytes > room.offerBytes() || (marksMatches() && held.rows() >= LEAST_SORTED_ROWS)) {
                 BatchStream all = Streams.followedBy(held.take(), right);
                 return splitsLeft > 0 ? runInParts(left, all, splitsLeft) : new ChunkedJoin(this).run(left, all);
             }
@@ -49,11 +76,8 @@ record SqlJoin(Task task, SqlOperators sql, Rel.Join join, List<Column> wanted) 
      * rows. Then it sorts both sides, so it gets the left in runs that fit too.
      */
     BatchStream runFitting(BatchStream left, HeldRows right) {
-        if (!join.keys().isEmpty() || right.rows() < LEAST_SORTED_ROWS) {
+        if (!join.keys().isEmpty() || right.rows() < LEAST_SORTED_ROWS || join.kind() == Rel.JoinKind.FULL) {
             return sql.runAlone(join, List.of(left, right.take()), wanted);
-        }
-        if (join.kind() == Rel.JoinKind.FULL) {
-            return sql.runAlone(join, List.of(left, right.take()), wanted, right.rows());
         }
         BatchStream rows = Streams.inRuns(
                 left,

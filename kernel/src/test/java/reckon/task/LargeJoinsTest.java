@@ -101,18 +101,27 @@ class LargeJoinsTest {
     void aJoinOnRangesDoesNotCompareAllPairs(JoinKind kind) {
         Rel left = plans.generate(500_000, "i * 7", BIGINT);
         Rel right = plans.generate(350_000, "i * 10, i * 10 + 4", BIGINT, BIGINT);
-        Expr within = new Expr.Template(
-                List.of("(", " BETWEEN ", " AND ", ")"),
-                List.of(at(left, 0).ref(), at(right, 0).ref(), at(right, 1).ref()),
-                BOOLEAN);
         Column counted = kind == JoinKind.SEMI ? at(left, 0) : at(right, 0);
         Rel count = new Rel.Aggregate(
-                join(kind, left, right, List.of(), within),
+                join(kind, left, right, List.of(), within(left, right)),
                 List.of(),
                 List.of(AggregateCall.of(plans.column(BIGINT), "count", counted.ref())));
 
         assertThat(run(count, MemorySplit.of(600 << 20, 1)))
                 .containsExactly(kind == JoinKind.FULL ? "350000" : "250000");
+    }
+
+    @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anExistsOnRangesDoesNotCompareAllPairs() {
+        Rel left = plans.generate(500_000, "nullif(i * 7, 0)", BIGINT);
+        Rel right = plans.generate(350_000, "i * 10, i * 10 + 4", BIGINT, BIGINT);
+        Expr exists = new Expr.Compare(Expr.Comparison.NOT_DISTINCT, within(left, right), Expr.Literal.TRUE);
+        Rel.Join marked = join(JoinKind.MARK, left, right, List.of(), exists);
+        Rel counts = new Rel.Aggregate(
+                marked, List.of(at(marked, 1)), List.of(AggregateCall.of(plans.column(BIGINT), "count_star")));
+
+        assertThat(run(counts, MemorySplit.of(600 << 20, 1))).containsExactly("false|250001", "true|249999");
     }
 
     /** The long text is on the right of a lookup, or on the left and repeated for many matches. */
@@ -148,6 +157,13 @@ class LargeJoinsTest {
                 60_000, "md5(i::VARCHAR)::UUID, repeat(md5(i::VARCHAR), 32)", Type.of(Type.Kind.UUID), VARCHAR);
 
         assertThat(run(rows, SMALL)).isEqualTo(Plans.expected(rows));
+    }
+
+    private static Expr within(Rel left, Rel right) {
+        return new Expr.Template(
+                List.of("(", " BETWEEN ", " AND ", ")"),
+                List.of(at(left, 0).ref(), at(right, 0).ref(), at(right, 1).ref()),
+                BOOLEAN);
     }
 
     private Rel single(Rel left, Rel right) {

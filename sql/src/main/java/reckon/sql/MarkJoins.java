@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
 
@@ -14,7 +15,7 @@ import reckon.plan.Rel.JoinKind;
  * {@code Filter(mark, MARK join)} becomes a SEMI join, and {@code Filter(NOT mark, MARK join)} an ANTI join if the mark
  * is never NULL. NOT IN stays as it is: one NULL on its right side leaves no row.
  */
-final class MarkJoins {
+public final class MarkJoins {
     private MarkJoins() {}
 
     static Expr isTrue(Expr predicate) {
@@ -87,14 +88,22 @@ final class MarkJoins {
         };
     }
 
+    /** Whether the mark is true if the row has a match, and false otherwise. */
+    public static boolean isNeverNull(Rel.Join join) {
+        return join.keys().stream().allMatch(Rel.JoinKey::nullsEqual)
+                && join.condition().conjuncts().stream().allMatch(MarkJoins::isNeverNull);
+    }
+
+    /** The condition of a SEMI join that keeps the rows whose mark is true. */
+    public static Expr matching(Rel.Join join) {
+        return Expr.and(Lists.map(join.condition().conjuncts(), MarkJoins::withoutIsTrue));
+    }
+
     private static @Nullable Rel replace(Rel.Join join, Column mark, boolean value) {
-        List<Expr> terms = join.condition().conjuncts();
-        boolean neverNull = join.keys().stream().allMatch(Rel.JoinKey::nullsEqual)
-                && terms.stream().allMatch(MarkJoins::isNeverNull);
-        if (!value && !neverNull) {
+        if (!value && !isNeverNull(join)) {
             return null;
         }
-        Expr condition = Expr.and(terms.stream().map(MarkJoins::withoutIsTrue).toList());
+        Expr condition = matching(join);
         return Rel.Project.extend(
                 new Rel.Join(
                         value ? JoinKind.SEMI : JoinKind.ANTI, join.left(), join.right(), join.keys(), condition, null),

@@ -17,7 +17,8 @@ class EstimatesTest {
             InProcess.Run run = engine.check(
                     "CREATE TABLE t AS SELECT i, count(*) AS n FROM 'events/*.parquet' WHERE second > 5000 GROUP BY i;",
                     InProcess.OPTIONS);
-            long expectedRows = run.planned().plan().edges().stream().mapToLong(Edge::rows).sum();
+            long expectedRows =
+                    run.planned().plan().edges().stream().mapToLong(Edge::rows).sum();
 
             assertThat(run.rowsSent()).isGreaterThan(300_000);
             ExpectedToFail.because(
