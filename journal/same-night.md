@@ -56,7 +56,7 @@ tokens, read variables and files.
 |---|---|
 | The samples keep their old hashes, and only gain parts | A new sample would have left every night of 0.3.0 and 0.4.0 incomparable |
 | An id is a column with the most values | "Any column with a value for every few rows" makes the customer an id of a quiet night, and the customers never change |
-| Kept ids count from 16 rows, and only if nearly unique | In a list of three orders every column is unique |
+| Kept ids count from 16 values | In a list of three orders every column is unique |
 | Only rows that pass the filters are sampled | With all rows, one growing folder is the same night for ever |
 | A doubt is dropped if a run that stands resembles the rival as closely | A mark that `--again` leaves on the pipeline would switch that sign off against all runs, also after a deliberate second bill. The history needs no new state, and concerns only those rows |
 | But never between runs for one date, or for a certain sign | A third bill would pass after a second |
@@ -67,6 +67,19 @@ To read its own earlier tables does not exempt a pipeline: one that carries a ba
 `amount - billed > 0` are the same filter, and differ in what is *written*, which `Balances` checks. Against a run that is no longer left out, one shared hash refuses:
 such a pipeline has said that it wants no row twice. Without numbers there is no series to go by. A shared table alone would refuse `trial-*` beside
 `live-*`, so the earlier run's path must also match the new key.
+
+### What it costs
+
+On 40 million events, with two workers of four slots on 8 cores of an idle machine; the median of nine warm runs, in three rounds by turns:
+
+| Pipeline | Before | After | Task seconds | The run's manifest |
+|---|---|---|---|---|
+| The settlement | 1.63 s | 1.71 s | 6.7, then 6.9 | 33 KB, then 46 KB |
+| A sum by customer that reads no id and no variable | 1.66 s | 2.42 s | 11.1, then 16.2 | 11 KB, then 15 KB |
+
+The settlement's difference is within the spread of its runs. The second pipeline pays for a pass that samples its unread columns, which a variable with the
+date spares it. Neither was measured on many machines. Each task reports 16 hashes more for each sampled column. In refusals it costs one `--again` for each kind of
+doubt, and one after the upgrade for a pipeline that reads no id and no variable for the date.
 
 ## What cannot be decided
 
@@ -82,6 +95,10 @@ In each row, the two inputs give Reckon the same bytes, SQL and variables.
 | The same files, with `run=1` and then `run=2` | The variable is a label | It is the month of a fixed fee | Passes |
 | No numbers; the only table renamed, and the SQL edited | It is the same pipeline | It is a second one over that input | Passes |
 | Sums by customer that 0.2.0 published, then other sums from new files | The night was corrected | It is the next night | Passes, unless the old key or the files' times tell |
+
+An independent tester (a model) checked these, and found all but the fifth to be true pairs. The fifth is one only where the large source supplies billed values:
+unchanged orders also pass when it is only tested, as by `IN`, which the plan could show. It also held that the fourth could be refused once, like the first three.
+That was not done, since 0.4.0 publishes such readings and nothing in them says that they are a correction.
 
 Nor can a sample of fixed size show that no single row of a night repeats. Only a pipeline's anti join can.
 

@@ -5,8 +5,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import reckon.ledger.Twin.Sign;
 import reckon.plan.Json;
 import reckon.plan.PublishedPath;
@@ -32,13 +35,17 @@ final class SecondBills {
     private final PublishedRuns published;
     /** The latest first. */
     private final List<Rival> rivals;
+    /** The same, with those that the run replaces. */
+    private final List<Rival> history;
 
-    /** @param earlier committed runs, oldest first, without those that the run replaces */
-    SecondBills(Run run, Set<String> series, List<Run> earlier, PublishedRuns published) {
+    /** By whether the sample is an old one. */
+    private final Map<Boolean, Boolean> unknownIsUsual = new HashMap<>();
+
+    SecondBills(Run run, Set<String> series, PublishedRuns published) {
         this.run = run;
         this.published = published;
         night = Objects.requireNonNull(run.profile().night());
-        rivals = earlier.reversed().stream()
+        history = published.all().reversed().stream()
                 .filter(other -> other.profile().night() != null)
                 .flatMap(other -> series.stream()
                         .filter(name -> other.result().drawn().containsKey(name))
@@ -48,6 +55,8 @@ final class SecondBills {
                         .map(deed -> new Rival(other, nightOf(other), deed))
                         .stream())
                 .toList();
+        List<Run> replaced = published.lineFrom(run.profile().replaces());
+        rivals = history.stream().filter(other -> !replaced.contains(other.run)).toList();
     }
 
     /** The one with the surest sign, so that nobody overrules a doubt without hearing of a certainty. */
@@ -118,7 +127,7 @@ final class SecondBills {
             if (rows.sharesARow() && (!retired || run.profile().replaces() != null)) {
                 return Optional.of(retired ? Sign.ROW_OF_RETIRED_RUN : Sign.ROW_NOT_LEFT_OUT);
             }
-            if (night.isForOtherValuesThan(rival.night) || (retired && !rows.sharesARow())) {
+            if (night.isForOtherValuesThan(rival.night) || (retired && !rows.sharesARow() && !night.isForThePeriodOf(rival.night))) {
                 return Optional.empty();
             }
         }
@@ -173,19 +182,50 @@ final class SecondBills {
 
     /** Whether another run was let through that is as much like the rival. Two bills for one date are never usual. */
     private boolean isSettled(Rival rival, Resemblance rows) {
-        boolean usual = !rows.isCertain()
-                && !night.isForThePeriodOf(rival.night)
-                && (rows.likeness() != Likeness.UNKNOWN || rivals.stream().anyMatch(other -> other.night.mayOverlap()));
+        boolean usual = !rows.isCertain() && !night.isForThePeriodOf(rival.night);
+        if (areTwoPipelines(rows) || (usual && rows.likeness() == Likeness.UNKNOWN && unknownIsUsual(rows))) {
+            return true;
+        }
+        boolean needsNoVariable = usual && rows.likeness() != Likeness.UNKNOWN;
         return witnesses(rival)
-                .filter(witness -> usual || namesItsNightSince(witness))
+                .filter(witness -> needsNoVariable || namesItsNightSince(witness))
                 .anyMatch(witness -> Resemblance.of(witness.night, rival.night)
                         .filter(rows::isNoCloserThan)
                         .filter(theirs -> !theirs.isCertain() || namesItsNightSince(witness))
                         .isPresent());
     }
 
+    /** Whether two runs are too unequal to be compared depends on chance, so one that was let through speaks for all. */
+    private boolean unknownIsUsual(Resemblance rows) {
+        return unknownIsUsual.computeIfAbsent(rows.isWithAnOldSample(), old -> overruled(_ -> true)
+                .anyMatch(theirs -> theirs.likeness() == Likeness.UNKNOWN && theirs.isWithAnOldSample() == old));
+    }
+
+    /** Whether a doubt between these two paths was overruled before, on whatever date. */
+    private boolean areTwoPipelines(Resemblance rows) {
+        return rows.sources().size() > 1
+                && !rows.likeness().isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
+                && overruled(told -> hasASourceOf(told, rows))
+                        .anyMatch(theirs -> theirs.sources().equals(rows.sources()) && rows.isNoCloserThan(theirs));
+    }
+
+    private static boolean hasASourceOf(Rival rival, Resemblance rows) {
+        return rival.night.sources().stream().map(Billed::name).anyMatch(rows.sources()::contains);
+    }
+
+    /** How the runs that were given --again resembled those that they would have been refused for. */
+    private Stream<Resemblance> overruled(Predicate<Rival> wanted) {
+        return history.stream()
+                .filter(told -> told.night.mayOverlap() && wanted.test(told))
+                .flatMap(told -> history.stream()
+                        .dropWhile(other -> !other.run.id().equals(told.run.id()))
+                        .skip(1)
+                        .filter(other -> !told.night.isForOtherValuesThan(other.night))
+                        .flatMap(other -> Resemblance.of(told.night, other.night).stream()));
+    }
+
     private Stream<Rival> witnesses(Rival rival) {
-        return rivals.stream()
+        return history.stream()
                 .filter(other -> !other.run.id().equals(rival.run.id())
                         && !other.night.isForOtherValuesThan(rival.night)
                         && (other.night.leavesOut().isEmpty() || other.night.mayOverlap())

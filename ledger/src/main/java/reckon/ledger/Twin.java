@@ -1,6 +1,7 @@
 package reckon.ledger;
 
 import java.util.Objects;
+import reckon.plan.night.Likeness;
 import reckon.plan.night.Night;
 import reckon.plan.night.Resemblance;
 
@@ -69,7 +70,8 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
     }
 
     private String wayPastDoubt(Night night) {
-        return night.isForThePeriodOf(Objects.requireNonNull(run.profile().night()))
+        boolean twoPipelines = rows.sources().size() > 1 && !rows.likeness().isAtLeastAsAlikeAs(Likeness.SAME_VALUES);
+        return !twoPipelines && night.isForThePeriodOf(Objects.requireNonNull(run.profile().night()))
                 ? NAME_THE_NIGHT
                 : "give --again this once; later nights like it will not need that. It is safer also to read a variable"
                         + " that names the night, as in getvariable('day') with --set day=...";

@@ -59,7 +59,7 @@ final class Twins {
         }
         List<Run> committed =
                 rivals.stream().filter(rival -> rival.state().isCommitted()).toList();
-        return new SecondBills(run, series, committed, published)
+        return new SecondBills(run, series, published)
                 .twin()
                 .map(twin -> twin.explain(night))
                 .or(() -> formerTwin(run, night, committed, published))

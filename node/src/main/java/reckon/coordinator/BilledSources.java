@@ -21,6 +21,7 @@ import reckon.plan.SourceSpec;
 import reckon.plan.night.Billed;
 import reckon.plan.night.RowSample;
 import reckon.planner.estimate.Lookup;
+import reckon.planner.rewrite.AmountFields;
 import reckon.planner.rewrite.ReadFields;
 
 /** Chooses the sources by which a night is known, and how deeply their scans sample them. */
@@ -42,14 +43,14 @@ final class BilledSources {
     private final List<Source> sources;
     private final List<Source> read;
     private final String timeZone;
-    private final boolean readsVariable;
+    private final boolean readsDate;
 
     /** @param sources of the plan; those that are chosen are replaced by ones that ask for their samples */
-    BilledSources(Planning planning, List<Source> sources, String timeZone, boolean readsVariable) {
+    BilledSources(Planning planning, List<Source> sources, String timeZone, boolean readsDate) {
         this.planning = planning;
         this.sources = sources;
         this.timeZone = timeZone;
-        this.readsVariable = readsVariable;
+        this.readsDate = readsDate;
         read = ReadFields.of(planning.pipeline());
     }
 
@@ -96,16 +97,15 @@ final class BilledSources {
         int index = group.getFirst();
         Source source = sources.get(index);
         Optional<Lookup> lookup = largest && isWithin(REFERENCE_FACTOR, group) ? lookupInto(index) : Optional.empty();
-        // Without a variable or an id, nothing that is read could tell the next night from a correction of this one.
+        // Without a variable for the date, or an id, nothing that is read could tell the next night from a correction of this one.
         boolean whole = isWithin(1, group)
                 || lookup.filter(Lookup::likely).isPresent()
-                || (largest && !readsVariable && !readsAnId(index));
+                || (largest && !readsDate && !readsAnId(index));
         lookup = lookup.filter(_ -> whole);
         for (int member : group) {
             sources.set(
                     member,
-                    RowSampler.ask(
-                            sources.get(member),
+                    RowSampler.ask(RowSampler.withAmounts(sources.get(member), AmountFields.of(planning.pipeline(), member)),
                             whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED,
                             lookup.map(Lookup::keys).orElse(List.of())));
         }
@@ -154,8 +154,9 @@ final class BilledSources {
     /** Whether a column that is read has enough values to tell one row from another, by the planner's sample. */
     private boolean readsAnId(int index) {
         List<Source.Field> fields = read.get(index).fields();
+        List<String> amounts = AmountFields.of(planning.pipeline(), index);
         return IntStream.range(0, fields.size())
-                .filter(field -> SampledColumns.couldBeAnId(fields.get(field).type()))
+                .filter(field -> SampledColumns.couldBeAnId(fields.get(field).type()) && !amounts.contains(fields.get(field).name()))
                 .mapToObj(field -> new Column(
                                 field,
                                 fields.get(field).name(),

@@ -35,7 +35,7 @@ import reckon.sql.Wording;
 
 /** A planned submission, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
 final class Billing {
-    private static final int HASH_DIGITS = 32;
+    
 
     private final PipelineRequest request;
     private final Planned planned;
@@ -65,7 +65,7 @@ final class Billing {
                 .filter(source -> source.spec().published())
                 .toList();
         billed = drawsNumbers() || leavesOutBilled
-                ? new BilledSources(planning, sources, request.timeZone(), !variables.isEmpty())
+                ? new BilledSources(planning, sources, request.timeZone(), new Variables(request.sql(), variables).values().values().stream().anyMatch(Night::isPeriod))
                         .among(scanned.stream()
                                 .filter(index -> proof.stream().noneMatch(way -> way.contains(index)))
                                 .toList())
@@ -167,7 +167,7 @@ final class Billing {
     }
 
     static String hashOf(Object value) {
-        return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
+        return Night.hashOf(value);
     }
 
     private static List<Integer> scannedSources(StagePlan plan) {

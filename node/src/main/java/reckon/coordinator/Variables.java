@@ -19,6 +19,7 @@ record Variables(String sql, SortedMap<String, String> read) {
     private static final Pattern PLAIN_DAY =
             Pattern.compile("\\A\\s*(\\d{4})[-/]0?(\\d{1,2})[-/]0?(\\d{1,2})([ T]00:00(:00)?)?\\s*\\z");
     private static final Pattern DATE = Pattern.compile("(\\d{4})[-/ ](\\d{1,2})(?:[-/ ](\\d{1,2})(?:[ T](.+))?)?");
+    private static final Pattern UNDIVIDED = Pattern.compile("\\A(19\\d\\d|20\\d\\d)(0[1-9]|1[0-2])([0-3]\\d)\\z");
     private static final Pattern MIDNIGHT = Pattern.compile("0?0:00(:00(\\.0*)?)? ?(Z|UTC|[+-]\\d\\d(:?\\d\\d)?)?");
     private static final Pattern NO_OFFSET = Pattern.compile("(\\.0*)? ?(Z|UTC|\\+00(:?00)?)?\\z");
     private static final Pattern NUMBER = Pattern.compile("[+-]?\\d{1,40}(\\.\\d{0,40})?");
@@ -26,10 +27,7 @@ record Variables(String sql, SortedMap<String, String> read) {
     /** A hash of each one's text, in which the plainest spellings of a day are one. */
     SortedMap<String, String> texts() {
         SortedMap<String, String> texts = new TreeMap<>(read);
-        texts.replaceAll((name, text) -> {
-            Matcher day = PLAIN_DAY.matcher(valueOf(name, text));
-            return Billing.hashOf(day.matches() ? day.replaceFirst("$1-$2-$3") : text);
-        });
+        texts.replaceAll((_, text) -> Billing.hashOf(PLAIN_DAY.matcher(text).replaceFirst("$1-$2-$3")));
         return texts;
     }
 
@@ -41,7 +39,7 @@ record Variables(String sql, SortedMap<String, String> read) {
     }
 
     private String valueOf(String name, String spelled) {
-        String text = spelled.strip();
+        String text = UNDIVIDED.matcher(spelled.strip()).replaceFirst("$1-$2-$3");
         Matcher date = DATE.matcher(text);
         if (!date.matches()) {
             return Billing.hashOf(

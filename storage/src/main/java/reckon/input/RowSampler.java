@@ -32,6 +32,7 @@ public final class RowSampler {
     private static final String ROWS = "sample.rows";
 
     private static final String KEY = "sample.key.";
+    private static final String AMOUNT = "sample.amount.";
 
     private static final int SCANNED_IDS = 4;
     private static final int STORED_IDS = 32;
@@ -83,17 +84,30 @@ public final class RowSampler {
             Column column = columns.get(index);
             return new Source.Field(column.name(), column.type(), source.storedBytes(column.name()));
         });
-        single = Lists.map(SampledColumns.among(read, SCANNED_IDS), field -> sampled.get(read.indexOf(field)));
+        single = Lists.map(SampledColumns.among(withoutAmounts(source, read), SCANNED_IDS), field -> sampled.get(read.indexOf(field)));
         whole = depth == Depth.WHOLE
                 ? new WholeRows(
                         new SmallestHashes(hashes),
                         new SmallestHashes(hashes),
                         name -> source.dialect().containsKey(KEY + Layout.keyOf(name)),
-                        SampledColumns.among(source.fields(), STORED_IDS).stream()
+                        SampledColumns.among(withoutAmounts(source, source.fields()), STORED_IDS).stream()
                                 .collect(toMap(
                                         field -> Layout.keyOf(field.name()), Source.Field::type, (first, _) -> first)),
                         this::valuesOf)
                 : null;
+    }
+
+    private static List<Source.Field> withoutAmounts(Source source, List<Source.Field> fields) {
+        return fields.stream()
+                .filter(field -> SampledColumns.isTime(field.type()) || !source.dialect().containsKey(AMOUNT + Layout.keyOf(field.name())))
+                .toList();
+    }
+
+    /** The source, with the fields that are no ids whatever their types. */
+    public static Source withAmounts(Source source, List<String> fields) {
+        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
+        fields.forEach(field -> dialect.put(AMOUNT + Layout.keyOf(field), ""));
+        return new Source(source.spec(), source.fields(), source.files(), dialect);
     }
 
     private void sampleTogether(String prefix, List<Integer> indexes) {

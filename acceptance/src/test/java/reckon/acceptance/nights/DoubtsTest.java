@@ -63,6 +63,8 @@ class DoubtsTest {
         office.write("orders/a.csv", readings.formatted(2, ""));
         assertThat(office.refusal("second", SUMS)).contains("as far as can be told", "--again this once");
         office.publish("second", SUMS, "again", true);
+        office.write("orders/a.csv", readings.formatted(22, ""));
+        office.publish("corrected", SUMS, "replaces", office.key("second"));
         for (int night = 3; night <= 4; night++) {
             office.write("orders/a.csv", readings.formatted(night, ""));
             office.publish("night" + night, SUMS);
@@ -179,6 +181,79 @@ class DoubtsTest {
         office.publish("fees", fees, "variables", Map.of("month", "2027-01"));
         office.publish(
                 "first", BILLING.replace("AS amount", "AS amount, getvariable('day') AS day"), day("2027-01-04"));
+    }
+
+    @Test
+    void ordersOfSeveralLinesAreKnownByTheirIdsThoughTheirCentsHaveMoreValues() {
+        String lines = "SELECT range // 3 AS id, range // 3 %% 9 AS customer, (hash(range, %d) %% 99999)::INT AS amount FROM range(900)";
+        String sql = SUMS.replace("DECIMAL(12,2)", "BIGINT");
+        office.write("orders/a.csv", lines.formatted(1));
+        office.publish("first", sql);
+        office.write("orders/a.csv", lines.formatted(2));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void soIsANightWhoseColumnsAreRenamed() {
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.publish("first", SUMS);
+        office.write("orders/a.csv", "SELECT id AS no, customer AS payer, amount, 'EUR' AS currency FROM (" + orders(0, "01:00", 0) + ")");
+        office.assertBilled(SUMS.replace("customer", "payer"));
+    }
+
+    @Test
+    void anUnchangedFileOfTheCustomersIsNoStaleFileButOneOfTheEventsIs() {
+        String sql = BILLING.replace("customers.parquet", "customers/*.parquet");
+        String customers = "SELECT range AS customer, 'E0' AS entity, %s AS rate FROM range(%d, %d)";
+        office.deliver(0);
+        office.write("customers/a.parquet", customers.formatted("1.5", 0, 4000));
+        office.write("customers/b.parquet", customers.formatted("1.5", 4000, 5000));
+        office.publish("first", sql);
+        office.write("customers/a.parquet", customers.formatted("2.5", 0, 4000));
+        office.deliver(1600);
+        assertThat(office.refusal("second", sql)).contains("events/depot-0.parquet");
+        office.deliver(2000);
+        office.publish("second", sql);
+    }
+
+    @Test
+    void aSecondPipelineForTheSameDaysNeedsAgainOnce() {
+        String storage = DAILY.replace("orders/", "storage/");
+        for (int night = 1; night <= 2; night++) {
+            Map<String, String> day = Map.of("day", "2027-01-0" + night);
+            String rows = "SELECT %s range %% 9 AS customer, DATE '2027-01-0%d' AS day, range + 0.%s AS amount FROM range(%d)";
+            office.write("orders/a.csv", rows.formatted("range + 100 * " + night + " AS id,", night, "1" + night, 100));
+            office.write("storage/a.csv", rows.formatted("", night, "2" + night, 100));
+            office.publish("freight" + night, DAILY, "variables", day);
+            if (night == 1) {
+                assertThat(office.refusal("storage1", storage, "variables", day)).contains("later nights like it will not");
+            }
+            office.publish("storage" + night, storage, "variables", day, "again", night == 1);
+        }
+    }
+
+    @Test
+    void nightsThatAreTooQuietToCompareNeedAgainOnce() {
+        String night = "SELECT md5((range + %d)::VARCHAR) AS id, range %% 2 AS customer, range + %<d.5 AS amount FROM range(%d)";
+        int[] sizes = {20_000, 2, 9_000, 3, 30_000, 2};
+        for (int index = 0; index < sizes.length; index++) {
+            office.write("orders/a.csv", night.formatted(index * 100_000, sizes[index]));
+            if (index == 1) {
+                assertThat(office.refusal("night1", SUMS)).contains("too few");
+            }
+            office.publish("night" + index, SUMS, "again", index == 1);
+        }
+    }
+
+    @Test
+    void aRenamedVariableAndALargerTableMakeNoOtherPipeline() {
+        office.write("orders/a.csv", orders(0, "01:00", 0));
+        office.writeCustomers(5000, "1.5");
+        office.publish("first", DAILY, day("2027-01-04"));
+        office.assertBilled(
+                DAILY.replace("'day'", "'night'").replace("GROUP BY", "JOIN 'customers.parquet' USING (customer) GROUP BY"),
+                "variables",
+                Map.of("night", "2027-01-04"));
     }
 
     private static String orders(int first, String exported, int raised) {

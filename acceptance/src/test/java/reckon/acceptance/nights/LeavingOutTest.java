@@ -139,6 +139,41 @@ class LeavingOutTest {
     }
 
     @Test
+    void andOneThatLeavesOutOnlyEarlierDays() {
+        String sql = numbered("""
+                SELECT id, seen FROM 'events/*.parquet' ANTI JOIN (
+                    FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', seen: 'TIMESTAMP'})
+                    WHERE seen < DATE '2027-01-04') USING (id)""");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(sql);
+        assertThat(RunningCluster.table(office.publish("second", sql.replace("seen <", "seen >=")), "billed")).hasSize(3);
+    }
+
+    @Test
+    void andOneThatLeavesOutAListThatAJoinHasNarrowed() {
+        String sql = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)").replace("/billed/", "/held/")
+                + "CREATE TABLE held AS SELECT id FROM billed JOIN 'disputes.parquet' USING (id);";
+        office.write("disputes.parquet", "SELECT 1::BIGINT AS id");
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        office.assertBilled(sql);
+    }
+
+    @Test
+    void idsThatStartAgainEachDayAreNoRowsOfARunThatIsNotLeftOut() {
+        String orders = "SELECT range AS id, DATE '2027-01-0%d' AS day FROM range(100)";
+        String sql = numbered("SELECT id, day, getvariable('day') AS night FROM 'orders.parquet'");
+        office.write("orders.parquet", orders.formatted(4));
+        office.publish("first", sql.replace("TABLE billed", "TABLE former"), "variables", Map.of("day", "2027-01-04"));
+        office.write("orders.parquet", orders.formatted(5));
+        String leaving = sql.replace("'orders.parquet'", """
+                'orders.parquet' ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', day: 'DATE'})
+                USING (id, day)""");
+        office.publish("second", leaving, "variables", Map.of("day", "2027-01-05"));
+    }
+
+    @Test
     void andOneThatLeavesOutOnlyWhatItHeldBack() {
         String sql = "CREATE TABLE held AS SELECT id FROM 'events/*.parquet' WHERE id < 5;"
                 + numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)")

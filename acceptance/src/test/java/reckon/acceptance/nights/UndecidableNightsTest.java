@@ -121,6 +121,29 @@ class UndecidableNightsTest {
                 () -> assertThat(rows).hasSize(1));
     }
 
+    @Test
+    void aWindowOnTheEarlierBillsThatMissesTonightsRowsLeavesNothingOut() {
+        String sql = numbered("""
+                SELECT id, seen FROM 'events/*.parquet' ANTI JOIN (
+                    FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', seen: 'TIMESTAMP'})
+                    WHERE seen >= DATE '2027-02-01') USING (id)""");
+        office.deliver(0);
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        isBilledAgain("an anti join is trusted though its window or its keys miss the rows", office.submit("second", sql));
+    }
+
+    @Test
+    void anotherNightIsNotReplacedWithoutAWord() {
+        office.deliver(0);
+        office.publish("monday", BILLING);
+        office.deliver(2000);
+        JsonNode mistake = office.submit("tuesday", BILLING, "replaces", office.key("monday"));
+        ExpectedToFail.because(
+                "without a date, replacing the wrong night looks like correcting a night that was given the wrong folder",
+                () -> assertThat(mistake.path("error").asString("")).contains(office.key("monday")));
+    }
+
     private static void isBilledAgain(String bug, JsonNode run) {
         assertThat(run.path("state").asString("").equals("published")
                         || run.path("error").asString("").contains("already billed"))

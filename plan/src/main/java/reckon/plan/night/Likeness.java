@@ -17,7 +17,7 @@ public enum Likeness {
     /** They hold other kinds of things. */
     UNRELATED;
 
-    boolean isAtLeastAsAlikeAs(Likeness other) {
+    public boolean isAtLeastAsAlikeAs(Likeness other) {
         return compareTo(other) <= 0;
     }
 

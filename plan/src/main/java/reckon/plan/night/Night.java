@@ -8,6 +8,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
+import reckon.plan.Json;
 
 /**
  * What a run bills, as far as the ledger needs it to refuse a second bill. Admission settles all but the samples, which
@@ -42,6 +44,7 @@ public record Night(
         List<Billed> sources,
         List<RepeatedFile> repeatedFiles,
         String input) {
+    private static final int HASH_DIGITS = 32;
     private static final String PICKED = "(picked day) ";
     private static final Pattern PERIOD = Pattern.compile("\\d{4}-\\d\\d(-\\d\\d)?");
     private static final int SMALLER_SOURCE_HASHES = RowSample.KEPT_HASHES / 2;
@@ -54,6 +57,16 @@ public record Night(
         leftOutBy = Objects.requireNonNullElse(leftOutBy, List.of());
         values = Objects.requireNonNullElse(values, Collections.emptySortedMap());
         repeatedFiles = Objects.requireNonNullElse(repeatedFiles, List.of());
+    }
+
+    /** The recipe of all of a night's hashes. */
+    public static String hashOf(Object value) {
+        return DigestUtils.sha256Hex(Json.TEXT.writeValueAsBytes(value)).substring(0, HASH_DIGITS);
+    }
+
+    /** Whether a variable's parsed value is a day or a month. */
+    public static boolean isPeriod(String value) {
+        return PERIOD.matcher(value).matches();
     }
 
     /** With the samples that the tasks of its run took, and the name of the record of what they read. */
@@ -149,13 +162,18 @@ public record Night(
 
     /** Nights up to release 0.4.0 have only the text, in which the plainest spellings of a day are one. */
     private boolean hasValueOf(Night other, String name) {
-        return Objects.equals(variables.get(name), other.variables.get(name))
-                || (values.containsKey(name) && values.get(name).equals(other.values.get(name)));
+        String text = other.variables.get(name);
+        return Objects.equals(variables.get(name), text)
+                || (values.containsKey(name) && values.get(name).equals(other.values.get(name)))
+                || (!other.values.containsKey(name)
+                        && periodIn(name)
+                                .filter(day -> hashOf(day.replace("-0", "-")).equals(text))
+                                .isPresent());
     }
 
     private Optional<String> periodIn(String name) {
         return Optional.ofNullable(name.startsWith(PICKED) ? variables.get(name) : values.get(name))
-                .filter(PERIOD.asMatchPredicate());
+                .filter(Night::isPeriod);
     }
 
     private Night with(

@@ -1,8 +1,10 @@
 package reckon.plan.night;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
@@ -61,6 +63,16 @@ public final class Resemblance {
         return deciding.pair.own().name();
     }
 
+    /** Whether the other night is of release 0.4.0 or before, which sampled only the columns that it read. */
+    public boolean isWithAnOldSample() {
+        return deciding.pair.other().sample().passed() == null;
+    }
+
+    /** The names of the two sources that the likeness is of: one, if they have the same. */
+    public Set<String> sources() {
+        return Set.copyOf(List.of(source(), deciding.pair.other().name()));
+    }
+
     /** Whether nothing shows another night. If a variable says that it is the same one, only new ids do. */
     public boolean mayBeTheSameNight() {
         return likeness().isAtLeastAsAlikeAs(night.sharesAVariableWith(other) ? Likeness.CHANGED : Likeness.UNKNOWN);
@@ -86,14 +98,16 @@ public final class Resemblance {
     }
 
     /**
-     * A file that both bill, in the largest source that is not the same as a whole.
+     * A file that both bill, in the largest source that is new, or else that is not the same as a whole. Part of a
+     * reference table may well be unchanged.
      *
      * @param key of the other night's run
      */
     public Optional<String> repeatedFile(String key) {
         return own.stream()
-                .filter(match -> match.likeness != Likeness.SAME)
+                .filter(match -> match.isNew() && !match.pair.own().isPublished())
                 .findFirst()
+                .or(() -> own.stream().filter(match -> match.likeness != Likeness.SAME).findFirst())
                 .filter(match -> match.likeness != Likeness.UNRELATED && !match.pair.picksOtherRows())
                 .map(Match::pair)
                 .flatMap(pair -> night.repeatedFiles().stream()
@@ -130,7 +144,7 @@ public final class Resemblance {
         // A source that only one has may be a reference table that an edit added, unless they are for other kinds of
         // period.
         boolean otherPipeline =
-                !night.variables().isEmpty() && !other.variables().isEmpty() && !night.sharesAVariableWith(other);
+                !night.variables().isEmpty() && !other.variables().isEmpty() && !night.sharesAVariableWith(other) && Collections.disjoint(night.variables().values(), other.variables().values()) && Collections.disjoint(night.values().values(), other.values().values());
         return farther.likeness == Likeness.UNRELATED && !otherPipeline ? closer : farther;
     }
 

@@ -27,6 +27,9 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         if ((wholeRows().isMost() || own.filesSharedWith(other).isMost()) && !picksOtherRows()) {
             return Likeness.SAME;
         }
+        if (own.name().equals(other.name()) && hasRenamedIds()) {
+            return Likeness.SAME_KEYS;
+        }
         return own.isKindOf(other) ? ofOtherBytes() : Likeness.UNRELATED;
     }
 
@@ -35,10 +38,7 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         if (!ids.isEmpty() && ids.stream().allMatch(Overlap::isLittle)) {
             return Likeness.OTHER;
         }
-        List<Overlap> times = ours().times().stream()
-                .filter(theirs().times()::contains)
-                .map(this::column)
-                .toList();
+        List<Overlap> times = times();
         boolean newId = ids.stream().anyMatch(Overlap::isLittle);
         boolean newTimes = !times.isEmpty() && times.stream().allMatch(Overlap::isLittle);
         Overlap values = values();
@@ -49,13 +49,17 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
                     && times.stream().noneMatch(Overlap::isLittle);
             return onlySign ? Likeness.SAME : Likeness.SAME_VALUES;
         }
-        if (newId || (newTimes && (values.isLittle() || !keepsKeys()))) {
+        if (newId || (newTimes && (values.isLittle() || !keepsIds()))) {
             return Likeness.CHANGED;
         }
-        if (keepsKeys() || keepsTimes()) {
+        if (keepsIds() || keepsTimes()) {
             return Likeness.SAME_KEYS;
         }
-        return values.isLittle() ? Likeness.CHANGED : Likeness.UNKNOWN;
+        // An old sample lacks the ids that were not read, which may well be the same.
+        boolean lacksIds = theirs().passed() == null
+                && ids.isEmpty()
+                && ours().ids().stream().anyMatch(id -> ours().column(id).estimate() >= LEAST_KEYS);
+        return values.isLittle() && !lacksIds ? Likeness.CHANGED : Likeness.UNKNOWN;
     }
 
     /** Whether both have one row for each of mostly the same ids, or keys by which they are looked up. */
@@ -68,12 +72,17 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         return isKept(ours().keys(), theirs().keys());
     }
 
+    /** By the best that can be compared. Ids alone may start again every day, or in every region. */
     boolean sharesARow() {
-        List<Overlap> ids = ids();
-        return wholeRows().isSome()
-                || (ids.isEmpty()
-                        ? scans().anyMatch(Overlap::isSome)
-                        : ids.stream().allMatch(Overlap::isSome));
+        if (wholeRows().isSome() || (wholeRows().isLittle() && areWholeRowsComparable())) {
+            return wholeRows().isSome();
+        }
+        if (scans().anyMatch(scan -> scan.isSome() || (scan.isLittle() && isReadAlike()))) {
+            return scans().anyMatch(Overlap::isSome);
+        }
+        return !ids().isEmpty()
+                && ids().stream().allMatch(Overlap::isSome)
+                && (times().isEmpty() || !times().stream().allMatch(Overlap::isNothing));
     }
 
     /** Whether other filters, such as a date in the SQL, let other rows of the same files through. */
@@ -86,6 +95,35 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
                 || (isReadAlike() && !scans.isEmpty() && scans.stream().allMatch(Overlap::isNothing));
     }
 
+    /** Also those with a few rows each, as orders have lines. */
+    private boolean keepsIds() {
+        return keepsLookedUpKeys()
+                || ours().ids().stream()
+                        .filter(theirs().ids()::contains)
+                        .anyMatch(id -> areMostlyEqual(ours().column(id), theirs().column(id)));
+    }
+
+    /** Whether no id has a namesake, and one has mostly the values of one of the other's. */
+    private boolean hasRenamedIds() {
+        return ids().isEmpty()
+                && !own.fields().equals(other.fields())
+                && ours().ids().stream()
+                        .anyMatch(id -> theirs().ids().stream()
+                                .anyMatch(former -> isKept(ours().column(id), theirs().column(former))));
+    }
+
+    private static boolean areMostlyEqual(Sketch keys, Sketch others) {
+        return Math.min(keys.estimate(), others.estimate()) >= LEAST_KEYS && keys.overlap(others).isMost();
+    }
+
+    private boolean areWholeRowsComparable() {
+        return isReadAlike() && own.fields().equals(other.fields()) && own.types().equals(other.types());
+    }
+
+    private List<Overlap> times() {
+        return ours().times().stream().filter(theirs().times()::contains).map(this::column).toList();
+    }
+
     private boolean keepsTimes() {
         return ours().times().stream()
                 .anyMatch(time -> column(time).isMost() && ours().column(time).endsAs(theirs().column(time)));
@@ -95,9 +133,7 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         return keys != null
                 && others != null
                 && ours().isUniqueIn(keys)
-                && theirs().isUniqueIn(others)
-                && Math.min(keys.estimate(), others.estimate()) >= LEAST_KEYS
-                && keys.overlap(others).isMost();
+                && theirs().isUniqueIn(others) && areMostlyEqual(keys, others);
     }
 
     /** Of the columns that are read, or else of all. Other options of the reader could change every value. */
@@ -106,10 +142,7 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         if (read.isMost() || (read.isLittle() && isReadAlike())) {
             return read;
         }
-        boolean comparable = isReadAlike()
-                && own.fields().equals(other.fields())
-                && own.types().equals(other.types());
-        return comparable && wholeRows().isLittle() ? wholeRows() : Overlap.UNKNOWN;
+        return areWholeRowsComparable() && wholeRows().isLittle() ? wholeRows() : Overlap.UNKNOWN;
     }
 
     private boolean valuesAreUnique() {

@@ -17,6 +17,7 @@ final class BilledTables {
     /** The steps whose rows reach a numbering. */
     private final Set<String> numbered = new HashSet<>();
 
+    private final Set<Integer> numberedSources = new HashSet<>();
     private final Map<String, Boolean> listing = new HashMap<>();
     private boolean numbers;
 
@@ -44,7 +45,10 @@ final class BilledTables {
         if (rel instanceof Rel.Read read && numbered.add(read.step())) {
             feed(Objects.requireNonNull(bodies.get(read.step())));
         }
-        rowsOf(rel).forEach(this::feed);
+        if (rel instanceof Rel.Scan scan) {
+ numberedSources.add(scan.source());
+}
+ rowsOf(rel).forEach(this::feed);
     }
 
     private boolean lists(String step) {
@@ -59,9 +63,22 @@ final class BilledTables {
             case Rel.Numbering _ -> true;
             case Rel.Read read -> lists(read.step());
             case Rel.Filter _, Rel.Limit _, Rel.Opaque _ -> false;
-            case Rel.Join join when join.kind() == Rel.JoinKind.ANTI -> false;
+            
+            case Rel.Join join -> switch (join.kind()) {
+                case ANTI -> false;
+                case INNER, SEMI -> join.inputs().stream().anyMatch(this::lists) && join.inputs().stream().allMatch(side -> lists(side) || isNumberedSource(side));
+                case LEFT, SINGLE, MARK -> lists(join.left());
+                case FULL -> lists(join.left()) || lists(join.right());
+            };
             default -> rowsOf(rel).stream().anyMatch(this::lists);
         };
+    }
+
+    /** Whether it is all of a source that the numbered rows are joined with too. */
+    private boolean isNumberedSource(Rel rel) {
+        return rel instanceof Rel.Project project
+                ? isNumberedSource(project.input())
+                : rel instanceof Rel.Scan scan && numberedSources.contains(scan.source());
     }
 
     /** The inputs that its rows come from, and not those that only test them. */

@@ -214,8 +214,16 @@ public final class LeavesOutBilled {
 
     /** Old bills may be dropped by their dates. Any other test may drop the very rows that were just billed. */
     private static boolean keepsAPeriod(Expr test) {
-        return (test instanceof Expr.Not(Expr.IsNull _))
-                || test.reads().stream().allMatch(column -> column.type().sql().matches("DATE|TIMESTAMP.*"));
+        if (!(test instanceof Expr.Compare(Expr.Comparison comparison, Expr left, Expr right))) {
+            return test instanceof Expr.Not(Expr.IsNull _);
+        }
+        boolean fromADate = switch (comparison) {
+            case GREATER, GREATER_OR_EQUAL -> right.reads().isEmpty();
+            case LESS, LESS_OR_EQUAL -> left.reads().isEmpty();
+            case EQUAL -> left.reads().isEmpty() || right.reads().isEmpty();
+            case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> false;
+        };
+        return fromADate && test.reads().stream().allMatch(column -> column.type().sql().matches("DATE|TIMESTAMP.*"));
     }
 
     private void follow(List<Assignment> assignments) {
