@@ -1,6 +1,6 @@
 # Holes in the first form of the one rule
 
-**Found by** an independent tester (a model), but for the last three: two by `WeeksTest`, and one by reading.
+**Found by** an independent tester (a model), but for the last four: three by `WeeksTest`, and one by reading.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -18,7 +18,8 @@
 | A renamed variable and a larger table made another pipeline | Their variables shared no name | Nor may they share a value |
 | A corrected night of 0.4.0 passed | Its sample lacks unread ids, and new values were taken for another night | That is unknown, and takes one `--again` after the upgrade |
 | A stale file passed beside large new rates | As for the customers' file | The same |
+| Now and then a next night was refused beside large rates | 128 hashes miss a count by a tenth, so their key was unique only on most nights | A kept sample stores the count that the full one showed |
 | A large night with only a constant variable was refused after an edit | Any variable spared the pass for unread ids | Only a date does |
 | A day spelled with an offset would have differed from itself in a night of 0.4.0 | The hash of the text had been changed | It has its old recipe |
 
-**Tests.** `SourcePairTest`, the last six of `DoubtsTest`, `readingsWithoutADate...` there, `LeavingOutTest`, `VariablesTest`, and `WeeksTest` with the seeds 1005, 1023 and, large, 3000.
+**Tests.** `SourcePairTest`, the last six of `DoubtsTest`, `readingsWithoutADate...` there, `LeavingOutTest`, `VariablesTest`, and `WeeksTest` with the seeds 1005, 1023, 2063, 2080 and, large, 3000.

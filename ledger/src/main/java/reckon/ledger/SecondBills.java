@@ -1,15 +1,15 @@
 package reckon.ledger;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import reckon.ledger.Twin.Sign;
 import reckon.plan.Json;
 import reckon.plan.PublishedPath;
@@ -127,7 +127,8 @@ final class SecondBills {
             if (rows.sharesARow() && (!retired || run.profile().replaces() != null)) {
                 return Optional.of(retired ? Sign.ROW_OF_RETIRED_RUN : Sign.ROW_NOT_LEFT_OUT);
             }
-            if (night.isForOtherValuesThan(rival.night) || (retired && !rows.sharesARow() && !night.isForThePeriodOf(rival.night))) {
+            if (night.isForOtherValuesThan(rival.night)
+                    || (retired && !rows.sharesARow() && !night.isForThePeriodOf(rival.night))) {
                 return Optional.empty();
             }
         }
@@ -197,8 +198,11 @@ final class SecondBills {
 
     /** Whether two runs are too unequal to be compared depends on chance, so one that was let through speaks for all. */
     private boolean unknownIsUsual(Resemblance rows) {
-        return unknownIsUsual.computeIfAbsent(rows.isWithAnOldSample(), old -> overruled(_ -> true)
-                .anyMatch(theirs -> theirs.likeness() == Likeness.UNKNOWN && theirs.isWithAnOldSample() == old));
+        return unknownIsUsual.computeIfAbsent(
+                rows.isWithAnOldSample(),
+                old -> overruled(_ -> true)
+                        .anyMatch(
+                                theirs -> theirs.likeness() == Likeness.UNKNOWN && theirs.isWithAnOldSample() == old));
     }
 
     /** Whether a doubt between these two paths was overruled before, on whatever date. */

@@ -71,7 +71,9 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
 
     private String wayPastDoubt(Night night) {
         boolean twoPipelines = rows.sources().size() > 1 && !rows.likeness().isAtLeastAsAlikeAs(Likeness.SAME_VALUES);
-        return !twoPipelines && night.isForThePeriodOf(Objects.requireNonNull(run.profile().night()))
+        return !twoPipelines
+                        && night.isForThePeriodOf(
+                                Objects.requireNonNull(run.profile().night()))
                 ? NAME_THE_NIGHT
                 : "give --again this once; later nights like it will not need that. It is safer also to read a variable"
                         + " that names the night, as in getvariable('day') with --set day=...";

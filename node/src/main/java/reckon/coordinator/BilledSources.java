@@ -97,7 +97,8 @@ final class BilledSources {
         int index = group.getFirst();
         Source source = sources.get(index);
         Optional<Lookup> lookup = largest && isWithin(REFERENCE_FACTOR, group) ? lookupInto(index) : Optional.empty();
-        // Without a variable for the date, or an id, nothing that is read could tell the next night from a correction of this one.
+        // Without a variable for the date, or an id, nothing that is read could tell the next night from a correction
+        // of this one.
         boolean whole = isWithin(1, group)
                 || lookup.filter(Lookup::likely).isPresent()
                 || (largest && !readsDate && !readsAnId(index));
@@ -105,7 +106,8 @@ final class BilledSources {
         for (int member : group) {
             sources.set(
                     member,
-                    RowSampler.ask(RowSampler.withAmounts(sources.get(member), AmountFields.of(planning.pipeline(), member)),
+                    RowSampler.ask(
+                            RowSampler.withAmounts(sources.get(member), AmountFields.of(planning.pipeline(), member)),
                             whole ? RowSampler.Depth.WHOLE : RowSampler.Depth.SCANNED,
                             lookup.map(Lookup::keys).orElse(List.of())));
         }
@@ -156,7 +158,8 @@ final class BilledSources {
         List<Source.Field> fields = read.get(index).fields();
         List<String> amounts = AmountFields.of(planning.pipeline(), index);
         return IntStream.range(0, fields.size())
-                .filter(field -> SampledColumns.couldBeAnId(fields.get(field).type()) && !amounts.contains(fields.get(field).name()))
+                .filter(field -> SampledColumns.couldBeAnId(fields.get(field).type())
+                        && !amounts.contains(fields.get(field).name()))
                 .mapToObj(field -> new Column(
                                 field,
                                 fields.get(field).name(),

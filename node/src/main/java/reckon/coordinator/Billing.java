@@ -12,9 +12,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
-import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PublishedPath;
@@ -35,7 +33,6 @@ import reckon.sql.Wording;
 
 /** A planned submission, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
 final class Billing {
-    
 
     private final PipelineRequest request;
     private final Planned planned;
@@ -65,7 +62,12 @@ final class Billing {
                 .filter(source -> source.spec().published())
                 .toList();
         billed = drawsNumbers() || leavesOutBilled
-                ? new BilledSources(planning, sources, request.timeZone(), new Variables(request.sql(), variables).values().values().stream().anyMatch(Night::isPeriod))
+                ? new BilledSources(
+                                planning,
+                                sources,
+                                request.timeZone(),
+                                new Variables(request.sql(), variables)
+                                        .values().values().stream().anyMatch(Night::isPeriod))
                         .among(scanned.stream()
                                 .filter(index -> proof.stream().noneMatch(way -> way.contains(index)))
                                 .toList())

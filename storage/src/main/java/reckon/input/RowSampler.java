@@ -84,7 +84,9 @@ public final class RowSampler {
             Column column = columns.get(index);
             return new Source.Field(column.name(), column.type(), source.storedBytes(column.name()));
         });
-        single = Lists.map(SampledColumns.among(withoutAmounts(source, read), SCANNED_IDS), field -> sampled.get(read.indexOf(field)));
+        single = Lists.map(
+                SampledColumns.among(withoutAmounts(source, read), SCANNED_IDS),
+                field -> sampled.get(read.indexOf(field)));
         whole = depth == Depth.WHOLE
                 ? new WholeRows(
                         new SmallestHashes(hashes),
@@ -99,7 +101,8 @@ public final class RowSampler {
 
     private static List<Source.Field> withoutAmounts(Source source, List<Source.Field> fields) {
         return fields.stream()
-                .filter(field -> SampledColumns.isTime(field.type()) || !source.dialect().containsKey(AMOUNT + Layout.keyOf(field.name())))
+                .filter(field -> SampledColumns.isTime(field.type())
+                        || !source.dialect().containsKey(AMOUNT + Layout.keyOf(field.name())))
                 .toList();
     }
 

@@ -185,7 +185,8 @@ class DoubtsTest {
 
     @Test
     void ordersOfSeveralLinesAreKnownByTheirIdsThoughTheirCentsHaveMoreValues() {
-        String lines = "SELECT range // 3 AS id, range // 3 %% 9 AS customer, (hash(range, %d) %% 99999)::INT AS amount FROM range(900)";
+        String lines =
+                "SELECT range // 3 AS id, range // 3 %% 9 AS customer, (hash(range, %d) %% 99999)::INT AS amount FROM range(900)";
         String sql = SUMS.replace("DECIMAL(12,2)", "BIGINT");
         office.write("orders/a.csv", lines.formatted(1));
         office.publish("first", sql);
@@ -197,7 +198,9 @@ class DoubtsTest {
     void soIsANightWhoseColumnsAreRenamed() {
         office.write("orders/a.csv", orders(0, "01:00", 0));
         office.publish("first", SUMS);
-        office.write("orders/a.csv", "SELECT id AS no, customer AS payer, amount, 'EUR' AS currency FROM (" + orders(0, "01:00", 0) + ")");
+        office.write(
+                "orders/a.csv",
+                "SELECT id AS no, customer AS payer, amount, 'EUR' AS currency FROM (" + orders(0, "01:00", 0) + ")");
         office.assertBilled(SUMS.replace("customer", "payer"));
     }
 
@@ -221,12 +224,14 @@ class DoubtsTest {
         String storage = DAILY.replace("orders/", "storage/");
         for (int night = 1; night <= 2; night++) {
             Map<String, String> day = Map.of("day", "2027-01-0" + night);
-            String rows = "SELECT %s range %% 9 AS customer, DATE '2027-01-0%d' AS day, range + 0.%s AS amount FROM range(%d)";
+            String rows =
+                    "SELECT %s range %% 9 AS customer, DATE '2027-01-0%d' AS day, range + 0.%s AS amount FROM range(%d)";
             office.write("orders/a.csv", rows.formatted("range + 100 * " + night + " AS id,", night, "1" + night, 100));
             office.write("storage/a.csv", rows.formatted("", night, "2" + night, 100));
             office.publish("freight" + night, DAILY, "variables", day);
             if (night == 1) {
-                assertThat(office.refusal("storage1", storage, "variables", day)).contains("later nights like it will not");
+                assertThat(office.refusal("storage1", storage, "variables", day))
+                        .contains("later nights like it will not");
             }
             office.publish("storage" + night, storage, "variables", day, "again", night == 1);
         }
@@ -234,7 +239,8 @@ class DoubtsTest {
 
     @Test
     void nightsThatAreTooQuietToCompareNeedAgainOnce() {
-        String night = "SELECT md5((range + %d)::VARCHAR) AS id, range %% 2 AS customer, range + %<d.5 AS amount FROM range(%d)";
+        String night =
+                "SELECT md5((range + %d)::VARCHAR) AS id, range %% 2 AS customer, range + %<d.5 AS amount FROM range(%d)";
         int[] sizes = {20_000, 2, 9_000, 3, 30_000, 2};
         for (int index = 0; index < sizes.length; index++) {
             office.write("orders/a.csv", night.formatted(index * 100_000, sizes[index]));
@@ -251,7 +257,8 @@ class DoubtsTest {
         office.writeCustomers(5000, "1.5");
         office.publish("first", DAILY, day("2027-01-04"));
         office.assertBilled(
-                DAILY.replace("'day'", "'night'").replace("GROUP BY", "JOIN 'customers.parquet' USING (customer) GROUP BY"),
+                DAILY.replace("'day'", "'night'")
+                        .replace("GROUP BY", "JOIN 'customers.parquet' USING (customer) GROUP BY"),
                 "variables",
                 Map.of("night", "2027-01-04"));
     }

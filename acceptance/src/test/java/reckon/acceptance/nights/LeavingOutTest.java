@@ -147,12 +147,14 @@ class LeavingOutTest {
         office.publish("first", sql);
         office.write("events/late.parquet", events(2000, 2003));
         office.assertBilled(sql);
-        assertThat(RunningCluster.table(office.publish("second", sql.replace("seen <", "seen >=")), "billed")).hasSize(3);
+        assertThat(RunningCluster.table(office.publish("second", sql.replace("seen <", "seen >=")), "billed"))
+                .hasSize(3);
     }
 
     @Test
     void andOneThatLeavesOutAListThatAJoinHasNarrowed() {
-        String sql = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)").replace("/billed/", "/held/")
+        String sql = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)")
+                        .replace("/billed/", "/held/")
                 + "CREATE TABLE held AS SELECT id FROM billed JOIN 'disputes.parquet' USING (id);";
         office.write("disputes.parquet", "SELECT 1::BIGINT AS id");
         office.publish("first", sql);

@@ -130,7 +130,8 @@ class UndecidableNightsTest {
         office.deliver(0);
         office.publish("first", sql);
         office.write("events/late.parquet", events(2000, 2003));
-        isBilledAgain("an anti join is trusted though its window or its keys miss the rows", office.submit("second", sql));
+        isBilledAgain(
+                "an anti join is trusted though its window or its keys miss the rows", office.submit("second", sql));
     }
 
     @Test

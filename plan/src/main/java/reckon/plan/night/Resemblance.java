@@ -107,7 +107,9 @@ public final class Resemblance {
         return own.stream()
                 .filter(match -> match.isNew() && !match.pair.own().isPublished())
                 .findFirst()
-                .or(() -> own.stream().filter(match -> match.likeness != Likeness.SAME).findFirst())
+                .or(() -> own.stream()
+                        .filter(match -> match.likeness != Likeness.SAME)
+                        .findFirst())
                 .filter(match -> match.likeness != Likeness.UNRELATED && !match.pair.picksOtherRows())
                 .map(Match::pair)
                 .flatMap(pair -> night.repeatedFiles().stream()
@@ -143,8 +145,12 @@ public final class Resemblance {
         Match farther = ours.likeness.isAtLeastAsAlikeAs(theirs.likeness) ? theirs : ours;
         // A source that only one has may be a reference table that an edit added, unless they are for other kinds of
         // period.
-        boolean otherPipeline =
-                !night.variables().isEmpty() && !other.variables().isEmpty() && !night.sharesAVariableWith(other) && Collections.disjoint(night.variables().values(), other.variables().values()) && Collections.disjoint(night.values().values(), other.values().values());
+        boolean otherPipeline = !night.variables().isEmpty()
+                && !other.variables().isEmpty()
+                && !night.sharesAVariableWith(other)
+                && Collections.disjoint(
+                        night.variables().values(), other.variables().values())
+                && Collections.disjoint(night.values().values(), other.values().values());
         return farther.likeness == Likeness.UNRELATED && !otherPipeline ? closer : farther;
     }
 

@@ -85,16 +85,16 @@ public record RowSample(
     /** Of the single columns, only the ids and the times. */
     RowSample kept(int hashes) {
         SortedMap<String, Sketch> rows = new TreeMap<>(scanned);
-        rows.replaceAll((_, sketch) -> sketch.cutTo(hashes));
+        rows.replaceAll((_, sketch) -> sketch.keptWith(hashes));
         SortedMap<String, Sketch> values = new TreeMap<>();
-        ids().forEach(name -> values.put(name, column(name).cutTo(hashes)));
-        times().forEach(name -> values.put(name, column(name).cutTo(KEPT_TIMES)));
+        ids().forEach(name -> values.put(name, column(name).keptWith(hashes)));
+        times().forEach(name -> values.put(name, column(name).keptWith(KEPT_TIMES)));
         return new RowSample(
-                whole == null ? null : whole.cutTo(KEPT_HASHES),
+                whole == null ? null : whole.keptWith(KEPT_HASHES),
                 rows,
                 passed == null ? columns : values,
-                keys == null ? null : keys.cutTo(hashes),
-                passed == null ? null : new Passed(passed.rows, passed.all, passed.files.cutTo(hashes)));
+                keys == null ? null : keys.keptWith(hashes),
+                passed == null ? null : new Passed(passed.rows, passed.all, passed.files.keptWith(hashes)));
     }
 
     /** The columns with the most values, other than amounts and times, if they have one for every few rows. */

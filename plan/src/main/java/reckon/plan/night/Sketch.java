@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param limit every hash of the set up to this one is in the sample
  * @param hashes ascending, distinct and not negative
  * @param range of a set of numbers or times. It tells sets apart whose sizes differ too much for their hashes to.
+ * @param members about how many the set has, as a larger sample showed
  */
 public record Sketch(
         long limit,
         List<Long> hashes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Range range) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Range range,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long members) {
     /** Of a set that could not be read. So is any union with it. */
     public static final Sketch UNKNOWN = new Sketch(-1, List.of());
 
@@ -30,6 +32,10 @@ public record Sketch(
 
     public Sketch(long limit, List<Long> hashes) {
         this(limit, hashes, null);
+    }
+
+    public Sketch(long limit, List<Long> hashes, @Nullable Range range) {
+        this(limit, hashes, range, null);
     }
 
     /** The sketch of all the sets together, with at most so many hashes. */
@@ -60,9 +66,15 @@ public record Sketch(
                 : new Sketch(hashes.get(size - 1), List.copyOf(hashes.subList(0, size)), range);
     }
 
+    /** So few hashes would miss the set's size by a tenth, and a column would be unique on some nights only. */
+    Sketch keptWith(int size) {
+        Sketch cut = cutTo(size);
+        return hashes.size() <= size ? this : new Sketch(cut.limit, cut.hashes, range, Math.round(estimate()));
+    }
+
     /** About how many members the set has. */
     double estimate() {
-        return hashes.size() * (Long.MAX_VALUE / (double) limit);
+        return members != null ? members : hashes.size() * (Long.MAX_VALUE / (double) limit);
     }
 
     /** Whether the set has no member. */

@@ -113,15 +113,21 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
     }
 
     private static boolean areMostlyEqual(Sketch keys, Sketch others) {
-        return Math.min(keys.estimate(), others.estimate()) >= LEAST_KEYS && keys.overlap(others).isMost();
+        return Math.min(keys.estimate(), others.estimate()) >= LEAST_KEYS
+                && keys.overlap(others).isMost();
     }
 
     private boolean areWholeRowsComparable() {
-        return isReadAlike() && own.fields().equals(other.fields()) && own.types().equals(other.types());
+        return isReadAlike()
+                && own.fields().equals(other.fields())
+                && own.types().equals(other.types());
     }
 
     private List<Overlap> times() {
-        return ours().times().stream().filter(theirs().times()::contains).map(this::column).toList();
+        return ours().times().stream()
+                .filter(theirs().times()::contains)
+                .map(this::column)
+                .toList();
     }
 
     private boolean keepsTimes() {
@@ -133,7 +139,8 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         return keys != null
                 && others != null
                 && ours().isUniqueIn(keys)
-                && theirs().isUniqueIn(others) && areMostlyEqual(keys, others);
+                && theirs().isUniqueIn(others)
+                && areMostlyEqual(keys, others);
     }
 
     /** Of the columns that are read, or else of all. Other options of the reader could change every value. */

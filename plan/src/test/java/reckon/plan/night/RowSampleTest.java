@@ -3,6 +3,7 @@ package reckon.plan.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,31 @@ class RowSampleTest {
     void aColumnOfManyValuesCountsHoweverFewOfItsHashesWereReported() {
         assertThat(column(8, 1_000_000).ids()).containsExactly("id");
         assertThat(column(8, 10).ids()).isEmpty();
+    }
+
+    @Test
+    void aUniqueColumnStaysSoInTheFewHashesThatAreKept() {
+        for (int seed = 0; seed < 200; seed++) {
+            Sketch ids = random(2 * seed);
+            RowSample kept = new RowSample(
+                            random(2 * seed + 1),
+                            new TreeMap<>(),
+                            new TreeMap<>(Map.of("id", ids)),
+                            null,
+                            new RowSample.Passed(1000, true, Sketch.UNKNOWN))
+                    .kept(RowSample.KEPT_HASHES);
+            assertThat(kept.isUniqueIn(kept.column("id"))).isTrue();
+        }
+    }
+
+    private static Sketch random(long seed) {
+        return new Sketch(
+                Long.MAX_VALUE,
+                new SplittableRandom(seed)
+                        .longs(1000, 0, Long.MAX_VALUE)
+                        .sorted()
+                        .boxed()
+                        .toList());
     }
 
     private static RowSample column(int hashes, long values) {

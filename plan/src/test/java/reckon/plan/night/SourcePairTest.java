@@ -15,7 +15,8 @@ class SourcePairTest {
     @Test
     void newValuesShowNothingBesideAnOldSampleThatLacksTheIds() {
         Billed tonight = source(100, Map.of("id", hundredFrom(0)), PASSED);
-        assertThat(new SourcePair(tonight, source(0, Map.of(), null), true).likeness()).isEqualTo(Likeness.UNKNOWN);
+        assertThat(new SourcePair(tonight, source(0, Map.of(), null), true).likeness())
+                .isEqualTo(Likeness.UNKNOWN);
         assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(100)), null), true).likeness())
                 .isEqualTo(Likeness.OTHER);
         assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(0)), null), true).likeness())
@@ -24,11 +25,16 @@ class SourcePairTest {
 
     private static Billed source(long firstRow, Map<String, Sketch> columns, RowSample.@Nullable Passed passed) {
         RowSample sample = new RowSample(
-                hundredFrom(firstRow), new TreeMap<>(Map.of("read", hundredFrom(firstRow))), new TreeMap<>(columns), null, passed);
+                hundredFrom(firstRow),
+                new TreeMap<>(Map.of("read", hundredFrom(firstRow))),
+                new TreeMap<>(columns),
+                null,
+                passed);
         return new Billed(0, List.of(0), "*.csv", List.of(), "fields", "", "reading", null, List.of(), null, sample);
     }
 
     private static Sketch hundredFrom(long first) {
-        return new Sketch(Long.MAX_VALUE, LongStream.range(first, first + 100).boxed().toList());
+        return new Sketch(
+                Long.MAX_VALUE, LongStream.range(first, first + 100).boxed().toList());
     }
 }

@@ -19,7 +19,8 @@ import reckon.plan.Rel;
 public final class AmountFields {
     private static final Set<String> TOTALS = Set.of("sum", "avg");
     private static final Set<String> PRODUCTS = Set.of("*", "/");
-    private static final Set<String> KEEPING = Set.of("+", "-", "*", "/", "coalesce", "round", "abs", "greatest", "least");
+    private static final Set<String> KEEPING =
+            Set.of("+", "-", "*", "/", "coalesce", "round", "abs", "greatest", "least");
 
     private final Map<Column, List<Expr>> definitions = new HashMap<>();
     private final Deque<Expr> open = new ArrayDeque<>();
@@ -35,7 +36,9 @@ public final class AmountFields {
         operators.forEach(walk::note);
         Set<Column> amounts = walk.follow();
         return operators.stream()
-                .flatMap(rel -> rel instanceof Rel.Scan scan && scan.source() == source ? scan.columns().stream() : Stream.empty())
+                .flatMap(rel -> rel instanceof Rel.Scan scan && scan.source() == source
+                        ? scan.columns().stream()
+                        : Stream.empty())
                 .filter(amounts::contains)
                 .map(Column::name)
                 .distinct()
@@ -78,7 +81,8 @@ public final class AmountFields {
             } else if (value instanceof Expr.Case choice) {
                 open.addAll(choice.results());
                 open.add(choice.otherwise());
-            } else if (value instanceof Expr.Cast || (value instanceof Expr.Call call && KEEPING.contains(call.function()))) {
+            } else if (value instanceof Expr.Cast
+                    || (value instanceof Expr.Call call && KEEPING.contains(call.function()))) {
                 open.addAll(value.operands());
             }
         }

@@ -46,9 +46,9 @@ final class BilledTables {
             feed(Objects.requireNonNull(bodies.get(read.step())));
         }
         if (rel instanceof Rel.Scan scan) {
- numberedSources.add(scan.source());
-}
- rowsOf(rel).forEach(this::feed);
+            numberedSources.add(scan.source());
+        }
+        rowsOf(rel).forEach(this::feed);
     }
 
     private boolean lists(String step) {
@@ -63,13 +63,16 @@ final class BilledTables {
             case Rel.Numbering _ -> true;
             case Rel.Read read -> lists(read.step());
             case Rel.Filter _, Rel.Limit _, Rel.Opaque _ -> false;
-            
-            case Rel.Join join -> switch (join.kind()) {
-                case ANTI -> false;
-                case INNER, SEMI -> join.inputs().stream().anyMatch(this::lists) && join.inputs().stream().allMatch(side -> lists(side) || isNumberedSource(side));
-                case LEFT, SINGLE, MARK -> lists(join.left());
-                case FULL -> lists(join.left()) || lists(join.right());
-            };
+
+            case Rel.Join join ->
+                switch (join.kind()) {
+                    case ANTI -> false;
+                    case INNER, SEMI ->
+                        join.inputs().stream().anyMatch(this::lists)
+                                && join.inputs().stream().allMatch(side -> lists(side) || isNumberedSource(side));
+                    case LEFT, SINGLE, MARK -> lists(join.left());
+                    case FULL -> lists(join.left()) || lists(join.right());
+                };
             default -> rowsOf(rel).stream().anyMatch(this::lists);
         };
     }

@@ -223,7 +223,8 @@ public final class LeavesOutBilled {
             case EQUAL -> left.reads().isEmpty() || right.reads().isEmpty();
             case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> false;
         };
-        return fromADate && test.reads().stream().allMatch(column -> column.type().sql().matches("DATE|TIMESTAMP.*"));
+        return fromADate
+                && test.reads().stream().allMatch(column -> column.type().sql().matches("DATE|TIMESTAMP.*"));
     }
 
     private void follow(List<Assignment> assignments) {
