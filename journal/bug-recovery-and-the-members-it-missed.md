@@ -11,6 +11,7 @@ A coordinator that was frozen during a recovery thawed with its old ledger, and 
 again among the members of the highest log. Those who force a recovery note who did not answer, and exchange no Raft traffic with them:
 both ledgers count their terms from 1, so the library could take the logs for equal. The roll call tells such a member to start
 again behind its gate, where its ledger is compared. Members that start later take the list from those that have joined.
+A second tester (a model) restarted all who had the list before the member thawed, so an open member whose ledger the majority has left goes on it too.
 While a replacement has both sets of members in force, the restart rule lets in a majority of each. Status lists the ledger's members, also those that `--cluster` omits.
 
 **Rejected.** The ledger's id on each message: it changes while members replay, so they would refuse their own leader.
@@ -18,4 +19,4 @@ While a replacement has both sets of members in force, the restart rule lets in 
 **Cost.** Two small calls a second for each coordinator. `recover` waits until the coordinator has run for 3 s.
 
 **Test.** `RestartTest.recoveryGoesOnFromAReplacement...`, `PausedLeaderTest.leaderThatWasFrozenThroughARecoveryGivesUpItsLog`,
-`RestartRuleTest.inTheMiddleOfAReplacement...`.
+`RestartRuleTest.inTheMiddleOfAReplacement...`, `.restartedMembersDoNotJoin...`.

@@ -22,10 +22,23 @@ final class Absentees {
         absent.stream().filter(id -> !id.equals(self)).forEach(ids::add);
     }
 
-    /** A member that starts has forgotten them, and takes them from those that have joined. */
-    void learnFrom(List<Report> reports) {
-        reports.stream().filter(Report::joined).forEach(report -> add(report.absentees()));
+    /**
+     * A member that starts has forgotten them. It takes them from those that have joined, and knows one by a ledger that
+     * the majority has left. Returns the reports of all others.
+     */
+    List<Report> learnFrom(List<Report> reports) {
+        for (Report report : reports) {
+            if (report.joined()) {
+                add(
+                        RestartRule.isSuperseded(report, reports)
+                                ? List.of(report.member().id())
+                                : report.absentees());
+            }
+        }
         reports.forEach(this::saw);
+        return reports.stream()
+                .filter(report -> !contains(report.member().id()))
+                .toList();
     }
 
     void saw(Report report) {

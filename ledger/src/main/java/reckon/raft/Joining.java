@@ -63,8 +63,7 @@ final class Joining {
         known.addAll(own.members());
         List<Answer> answers =
                 askAll(links, List.copyOf(known), new Question(Wish.JOIN, own)).join();
-        List<Report> reports = reportsOf(own, answers);
-        node.gate().absentees().learnFrom(reports);
+        List<Report> reports = node.gate().absentees().learnFrom(reportsOf(own, answers));
         for (Answer answer : answers) {
             if (answer.leave() == Leave.GRANTED) {
                 return joinUnder(answer.report(), own);

@@ -69,6 +69,23 @@ class RestartRuleTest {
     }
 
     @Test
+    void restartedMembersDoNotJoinOneThatHasKeptASupersededLedgerOpen() {
+        List<Member> members = members(3);
+        Report thawed = report(members.get(0), true, 99, "before", members);
+        Report own = report(members.get(1), false, 5, "after", members);
+        Report other = report(members.get(2), false, 5, "after", members);
+        Absentees absentees = new Absentees("c1");
+
+        List<Report> heard = absentees.learnFrom(List.of(own, thawed, other));
+        assertThat(absentees.ids()).containsExactly("c0");
+        assertThat(RestartRule.decide(own.member(), heard, false)).isInstanceOf(Decision.Blocked.class);
+
+        heard = absentees.learnFrom(List.of(own, report(members.get(0), false, 99, "before", members), other));
+        assertThat(absentees.ids()).isEmpty();
+        assertThat(RestartRule.decide(own.member(), heard, false)).isInstanceOf(Decision.Join.class);
+    }
+
+    @Test
     void emptyFoldersDoNotFoundALedger() {
         List<Member> members = members(3);
         List<Report> reports =
