@@ -44,6 +44,18 @@ class SqlLimitsTest {
                 "SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet' ORDER BY 1");
     }
 
+    @Test
+    void aCheckWhoseConditionGuardsItsInputWithAnErrorFailsOnItsRows() {
+        String sql = START + """
+                CREATE MACRO amount(x) AS coalesce(x, %s);
+                CREATE TABLE result AS FROM t;
+                SELECT i FROM t WHERE amount(k) < 1""";
+        assertThatThrownBy(() -> engine.run(sql.formatted("0"), InProcess.OPTIONS)).hasMessageContaining("check");
+        ExpectedToFail.because(
+                "it fails only if the error is reached",
+                () -> assertThatThrownBy(() -> engine.run(sql.formatted("error('no amount')"), InProcess.OPTIONS)));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FROM (FROM numbered) LIMIT 100 PERCENT                                                     | would have a gap

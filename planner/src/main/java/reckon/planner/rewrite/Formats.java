@@ -7,13 +7,13 @@ import java.util.regex.Pattern;
 
 /** Reads the formats of {@code printf} and {@code format}. */
 final class Formats {
-    private static final Pattern PRINTF = Pattern.compile("%%|%(?:(?<index>\\d{1,4})\\$)?(?<form>[^a-zA-Z]*[a-zA-Z])");
-    private static final Pattern FORMAT = Pattern.compile("\\{\\{|\\{(?<index>\\d{1,4})?:?(?<form>[^}]*)}");
+    private static final Pattern PRINTF = Pattern.compile("%%|%(?:(?<index>\\d{1,4})\\$)?(?<form>[^a-zA-Z]*[hl]*[a-zA-Z])");
+    private static final Pattern FORMAT = Pattern.compile("\\{\\{|\\{(?<index>\\d{1,4})?:?(?<form>(\\{}|[^}])*)}");
 
     /** In decimal digits, uncut, and with no padding that could be read as a part of the number. */
-    private static final Pattern PRINTF_WHOLE = Pattern.compile("(-[1-9])?\\d*[dius]");
+    private static final Pattern PRINTF_WHOLE = Pattern.compile("(-[1-9])?\\d*\\*?(s|(\\.\\d+)?[hl]*[diu])");
 
-    private static final Pattern FORMAT_WHOLE = Pattern.compile("([^1-9]?>0?|\\D?[<^]|0)?([1-9]\\d*)?[ds]?");
+    private static final Pattern FORMAT_WHOLE = Pattern.compile("([^1-9]?>0?|\\D?[<^]|0)?([1-9]\\d*|\\{\\})?[ds]?");
 
     private Formats() {}
 
@@ -38,6 +38,7 @@ final class Formats {
             String index = field.group("index");
             next += (int) form.chars().filter(c -> isPrintf && c == '*').count();
             int position = index == null ? next++ : Integer.parseInt(index) + (isPrintf ? 0 : 1);
+            next += !isPrintf && form.contains("{}") ? 1 : 0;
             if ((isPrintf ? PRINTF_WHOLE : FORMAT_WHOLE).matcher(form).matches()) {
                 whole.add(position);
             }

@@ -1,5 +1,6 @@
 package reckon.planner.rewrite;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -39,10 +40,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
                         shown.onlyIf(compare(Expr.Comparison.LESS_OR_EQUAL, length(given), length(call))));
             case "trim", "ltrim", "rtrim", "left", "right", "substr", "substring", "array_slice", "split_part" ->
                 when(position == 0 && given.type().kind() == Type.Kind.VARCHAR, uncut(given, shown));
-            case "replace", "regexp_replace", "translate" ->
-                position == 2 && function.equals("replace")
-                        ? Optional.of(shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())))
-                        : when(position == 0 && addsNone("0-9"), uncut(given, shown));
+            case "replace" -> replaced(position, shown);
+            case "regexp_replace", "translate" -> when(position == 0 && addsNone("0-9"), uncut(given, shown));
             case "+" ->
                 when(
                         others(position).stream().noneMatch(numbers::isReadBy),
@@ -55,23 +54,38 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
 
     /** {@code n * 100 + 98 - n % 97} shows n. Without digits that are made from n, the product would be just another number. */
     List<Shown> beforeCheckDigits() {
-        Expr term = call;
-        boolean hasCheckDigits = false;
-        while (term instanceof Expr.Call sum
-                && sum.function().matches("[-+]")
-                && sum.arguments().size() == 2) {
-            hasCheckDigits |= numbers.isReadBy(sum.arguments().getLast());
-            term = sum.arguments().getFirst();
+        List<Expr> terms = termsOf(call);
+        List<Shown> shown = new ArrayList<>();
+        for (Expr term : terms) {
+            if (term instanceof Expr.Call product
+                    && product.function().equals("*")
+                    && terms.stream().skip(terms.indexOf(term) + 1L).anyMatch(numbers::isReadBy)) {
+                for (List<Expr> factors : List.of(product.arguments(), product.arguments().reversed())) {
+                    if (isPowerOfTen(factors.getLast())) {
+                        Expr leading = asText(Expr.call("//", call.type(), call, factors.getLast()));
+                        Expr fits = Expr.call("suffix", Type.BOOLEAN, leading, asText(factors.getFirst()));
+                        numbers.in(factors.getFirst()).forEach(number -> shown.add(number.onlyIf(fits)));
+                    }
+                }
+            }
         }
-        if (!hasCheckDigits
-                || !(term instanceof Expr.Call product)
-                || !product.function().equals("*")
-                || !isPowerOfTen(product.arguments().getLast())) {
-            return List.of();
+        return shown;
+    }
+
+    private static List<Expr> termsOf(Expr value) {
+        return value instanceof Expr.Call sum && sum.function().matches("[-+]") && sum.arguments().size() == 2
+                ? Lists.join(termsOf(sum.arguments().getFirst()), termsOf(sum.arguments().getLast()))
+                : List.of(value);
+    }
+
+    /** A placeholder such as <code>{year}</code> is no part of a number, whatever is put in its place. */
+    private Optional<Shown> replaced(int position, Shown shown) {
+        if (position == 2) {
+            return Optional.of(shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())));
         }
-        Expr number = product.arguments().getFirst();
-        Expr leading = Expr.call("//", call.type(), call, product.arguments().getLast());
-        return Lists.map(numbers.in(number), shown -> shown.onlyIf(sameText(leading, number)));
+        return text(arguments.get(1)).filter(sought -> sought.matches("\\D{2,}")).isPresent()
+                ? when(position == 0, unlessNull(others(position), shown))
+                : when(position == 0 && addsNone("0-9"), uncut(arguments.get(position), shown));
     }
 
     static Optional<String> text(Expr value) {

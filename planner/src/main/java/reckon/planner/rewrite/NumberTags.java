@@ -75,17 +75,19 @@ final class NumberTags {
 
     /**
      * For a function that can only leave characters out or add others than digits. The number's digits may stand in the
-     * text several times, and which of them is the number is not known, so all must stay.
+     * text several times, and which of them is the number is not known. So all must stay, or one that has a zero before
+     * it and no digit after it, as a padded number has.
      */
     static Expr uncut(Expr before, Expr after, Expr tags) {
         String count = "len(string_split(given.%s, " + DIGITS + "))";
         // As in substr((1000000 + n)::VARCHAR, 2).
         String isTail = "(regexp_full_match(given.before, '10*' || " + DIGITS
                 + ") AND suffix(given.before, given.after)" + " AND ltrim(given.after, '0') = " + DIGITS + ")";
+        String isPadded = "regexp_matches(given.after, '0' || " + DIGITS + " || '(\\D|$)')";
         return sql(
                 let(
                         "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
-                        where(count.formatted("after") + " >= " + count.formatted("before") + " OR " + isTail)),
+                        where(count.formatted("after") + " >= " + count.formatted("before") + " OR " + isTail + " OR " + isPadded)),
                 Type.VARCHAR,
                 before,
                 after,
