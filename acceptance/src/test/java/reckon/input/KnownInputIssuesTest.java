@@ -64,6 +64,7 @@ class KnownInputIssuesTest {
                 "a second table of texts is read as records~who,city/Acme,Kiel//depot,manager/North,Ann",
                 "a first record of words is taken for the header~Acme,Kiel/Beta,Ulm",
                 "a short total without a label is a record~who,kg/a,10/b,20/,30",
+                "so is one between records~who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7",
                 "thousands with a point throughout are read as decimals~who|kg/a|1.250/b|2.500",
                 "Spark's escapes are kept under another name than Spark's~id,path/1,\"c:\\\\dir, x\""
             })

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
 import reckon.input.csv.TextReason.Content;
@@ -19,6 +20,9 @@ import reckon.sql.Sql;
 
 /** The CSV files of one source, once its columns are settled. */
 final class CsvAdmission {
+    /** Such as -1.5, 0.2, 12.05 or 1234.5, which show that a column holds amounts and not sections such as 1.10. */
+    private static final Pattern NO_CODE = Pattern.compile("^-|^0\\.|\\.0\\d|\\d{4}\\.");
+
     private final List<AgreedFile> surveyed;
     private final List<Source.Field> fields;
     private final Map<String, TextReason> reasons = new LinkedHashMap<>();
@@ -46,18 +50,19 @@ final class CsvAdmission {
                 .forEach(field -> reasonOf(votes.getOrDefault(Layout.keyOf(field.name()), List.of()))
                         .ifPresent(reason -> reasons.put(field.name(), reason)));
         for (Source.Field field : fields) {
-            List<String> spellings = TypeDetection.namesakes(
-                    votes.getOrDefault(Layout.keyOf(field.name()), List.of()).stream()
-                            .flatMap(vote -> vote.fractions().stream())
-                            .toList(),
-                    '.');
-            if (!spellings.isEmpty() && !field.type().equals(Type.VARCHAR)) {
+            List<String> fractions = votes.getOrDefault(Layout.keyOf(field.name()), List.of()).stream()
+                    .flatMap(vote -> vote.fractions().stream())
+                    .toList();
+            List<String> spellings = TypeDetection.namesakes(fractions, '.');
+            if (!spellings.isEmpty()
+                    && !field.type().equals(Type.VARCHAR)
+                    && fractions.stream().noneMatch(NO_CODE.asPredicate())) {
                 merged.put(
                         field.name(),
                         "The column " + Sql.identifier(field.name()) + " has " + spellings.getFirst()
                                 + " in one file and " + spellings.getLast() + " in another, and was detected as "
                                 + field.type()
-                                + ". Declare its type with the option types.");
+                                + ". If it holds amounts, declare its type, such as DECIMAL(12,2), with the option types.");
             }
         }
     }

@@ -107,6 +107,13 @@ class CsvEndLinesTest extends InputFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"C1,P,x,2/C2,,,1/,,,2", "C1,,,1/C2,,,1/C3,,,1/,,,3"})
+    void aRecordWithoutItsTextsThatIsTheSumOfAFewIsARow(String start) throws Exception {
+        input.write("a.csv", "who,promo,note,parcels\n" + start.replace('/', '\n') + "\n" + "C9,P,x,6\n".repeat(20));
+        assertThat(input.scan(input.pin("a.csv"), "parcels")).hasSize(20 + start.split("/").length);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {32_766, 32_767, 32_768, 32_769})
     void theLastRecordsAreExaminedWhereverAWindowEnds(int records) throws Exception {
         input.write("a.csv", "id,note,kg\n" + "S1,x,5\n".repeat(records) + "Average,,5\nS2,y,5\n");

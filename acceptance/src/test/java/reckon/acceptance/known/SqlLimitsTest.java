@@ -50,7 +50,8 @@ class SqlLimitsTest {
                 CREATE MACRO amount(x) AS coalesce(x, %s);
                 CREATE TABLE result AS FROM t;
                 SELECT i FROM t WHERE amount(k) < 1""";
-        assertThatThrownBy(() -> engine.run(sql.formatted("0"), InProcess.OPTIONS)).hasMessageContaining("check");
+        assertThatThrownBy(() -> engine.run(sql.formatted("0"), InProcess.OPTIONS))
+                .hasMessageContaining("check");
         ExpectedToFail.because(
                 "it fails only if the error is reached",
                 () -> assertThatThrownBy(() -> engine.run(sql.formatted("error('no amount')"), InProcess.OPTIONS)));

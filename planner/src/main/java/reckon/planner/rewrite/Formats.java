@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /** Reads the formats of {@code printf} and {@code format}. */
 final class Formats {
-    private static final Pattern PRINTF = Pattern.compile("%%|%(?:(?<index>\\d{1,4})\\$)?(?<form>[^a-zA-Z]*[hl]*[a-zA-Z])");
+    private static final Pattern PRINTF =
+            Pattern.compile("%%|%(?:(?<index>\\d{1,4})\\$)?(?<form>[^a-zA-Z]*[hl]*[a-zA-Z])");
     private static final Pattern FORMAT = Pattern.compile("\\{\\{|\\{(?<index>\\d{1,4})?:?(?<form>(\\{}|[^}])*)}");
 
     /** In decimal digits, uncut, and with no padding that could be read as a part of the number. */

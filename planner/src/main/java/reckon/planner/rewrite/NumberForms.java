@@ -60,7 +60,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
             if (term instanceof Expr.Call product
                     && product.function().equals("*")
                     && terms.stream().skip(terms.indexOf(term) + 1L).anyMatch(numbers::isReadBy)) {
-                for (List<Expr> factors : List.of(product.arguments(), product.arguments().reversed())) {
+                for (List<Expr> factors :
+                        List.of(product.arguments(), product.arguments().reversed())) {
                     if (isPowerOfTen(factors.getLast())) {
                         Expr leading = asText(Expr.call("//", call.type(), call, factors.getLast()));
                         Expr fits = Expr.call("suffix", Type.BOOLEAN, leading, asText(factors.getFirst()));
@@ -73,8 +74,12 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
     }
 
     private static List<Expr> termsOf(Expr value) {
-        return value instanceof Expr.Call sum && sum.function().matches("[-+]") && sum.arguments().size() == 2
-                ? Lists.join(termsOf(sum.arguments().getFirst()), termsOf(sum.arguments().getLast()))
+        return value instanceof Expr.Call sum
+                        && sum.function().matches("[-+]")
+                        && sum.arguments().size() == 2
+                ? Lists.join(
+                        termsOf(sum.arguments().getFirst()),
+                        termsOf(sum.arguments().getLast()))
                 : List.of(value);
     }
 
@@ -83,7 +88,9 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
         if (position == 2) {
             return Optional.of(shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())));
         }
-        return text(arguments.get(1)).filter(sought -> sought.matches("\\D{2,}")).isPresent()
+        return text(arguments.get(1))
+                        .filter(sought -> sought.matches("\\D{2,}"))
+                        .isPresent()
                 ? when(position == 0, unlessNull(others(position), shown))
                 : when(position == 0 && addsNone("0-9"), uncut(arguments.get(position), shown));
     }

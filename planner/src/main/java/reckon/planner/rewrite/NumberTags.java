@@ -87,7 +87,8 @@ final class NumberTags {
         return sql(
                 let(
                         "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
-                        where(count.formatted("after") + " >= " + count.formatted("before") + " OR " + isTail + " OR " + isPadded)),
+                        where(count.formatted("after") + " >= " + count.formatted("before") + " OR " + isTail + " OR "
+                                + isPadded)),
                 Type.VARCHAR,
                 before,
                 after,

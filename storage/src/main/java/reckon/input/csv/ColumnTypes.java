@@ -24,8 +24,8 @@ public final class ColumnTypes {
     /** A single letter is a code. A date of zeros stands for none, as a word does. */
     private static final Pattern WORD = Pattern.compile("(?!\\p{L}$)\\D*|0+[-./]0+[-./]0+( [0:]+)?");
 
-    /** Such as the postcode SW1A 1AA among those of digits. It is no bad value, but shows a column of text. */
-    private static final Pattern CODE = Pattern.compile("(?s)(?=.*\\p{L}).*\\d.*");
+    /** Such as the postcode SW1A 1AA among those of digits. No number or time is mistyped so, as one is in 12kg or x7. */
+    private static final Pattern CODE = Pattern.compile("\\p{L}+\\d[\\d -]*\\p{L}[\\p{L}\\d -]*");
 
     /** A number that needs an option, or has more than digits: 12,50, (45.10), $5 or 5 kg. */
     private static final Pattern AMOUNT = Pattern.compile(
@@ -117,7 +117,8 @@ public final class ColumnTypes {
         List<String> fractions = type.isFloatingPoint() || type.scale() > 0
                 ? all.stream()
                         .map(String::strip)
-                        .filter(detection::hasFraction)
+                        .filter(text -> detection.hasFraction(text)
+                                || text.endsWith(column.spelling().point() + "00"))
                         .distinct()
                         .sorted()
                         .limit(KEPT_FRACTIONS)

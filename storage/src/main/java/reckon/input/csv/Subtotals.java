@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import reckon.parquet.ByteRange;
 
 /** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */
 final class Subtotals {
@@ -101,6 +100,6 @@ final class Subtotals {
         }
         tests++;
         bytesReadAgain += records.offsetOf(row);
-        return totals.isSumOf(new ByteRange(0, records.offsetOf(row)), false, file);
+        return totals.isSubtotalAt(records.offsetOf(row), file);
     }
 }

@@ -69,6 +69,15 @@ final class TotalsLine {
      * @param outermost whether no full record stands on its other side
      */
     boolean isSumOf(ByteRange stretch, boolean outermost, CsvFile file) {
+        return isSumOf(stretch, outermost, 0, file);
+    }
+
+    /** Every record with a gap is a suspect here, so over a night's files a sum of a few would be met by chance. */
+    boolean isSubtotalAt(long offset, CsvFile file) {
+        return isSumOf(new ByteRange(0, offset), false, label < 0 ? ADDENDS_BESIDE_OWN_VALUES : 0, file);
+    }
+
+    private boolean isSumOf(ByteRange stretch, boolean outermost, int leastAddends, CsvFile file) {
         boolean mayBeSubtotal = stretch.start() == 0 && label >= 0 && fields.contains("");
         Sums all = new Sums();
         Sums part = new Sums();
@@ -98,8 +107,8 @@ final class TotalsLine {
                 }
             }
         }
-        return all.areMet(outermost)
-                || (fields.getFirst().isEmpty() && full.areMet(outermost))
+        return (all.addendsOfASum() >= leastAddends && all.areMet(outermost))
+                || (fields.getFirst().isEmpty() && full.addendsOfASum() >= leastAddends && full.areMet(outermost))
                 || (mayBeSubtotal && !all.hasOwnText() && part.areMet(false));
     }
 
@@ -143,12 +152,16 @@ final class TotalsLine {
             return positions().anyMatch(at -> (at < amounts[0] || !isNumber(at)) && isOwn(at));
         }
 
-        boolean areMet(boolean ofWholeTable) {
-            long count = Arrays.stream(amounts)
+        long addendsOfASum() {
+            return Arrays.stream(amounts)
                     .filter(this::isSum)
                     .mapToLong(at -> addends[at])
                     .max()
                     .orElse(0);
+        }
+
+        boolean areMet(boolean ofWholeTable) {
+            long count = addendsOfASum();
             boolean gap = positions().anyMatch(at -> fields.get(at).isEmpty() && (at == 0 || !hasGaps[at]));
             boolean bare = ofWholeTable
                     && label >= 0

@@ -29,7 +29,7 @@ final class TimeFormats {
             Pattern.compile("|%Y-%-?m-%-?d([ T]%-?H:%-?M(:%-?S.*)?)?|(%-?[dmybB]|%Y[/.]?%-?m).*");
 
     private static final Pattern SPELLED_ZONE =
-            Pattern.compile("((?:UTC|GMT)(?:" + OFFSET + ")?|Z\\b)|[-+]\\d\\d(:?\\d\\d)?$");
+            Pattern.compile("((?:UTC|GMT)(?:" + OFFSET + ")?|(?<=%.|\\P{L})Z\\b)|[-+]\\d\\d(:?\\d\\d)?$");
     private static final Pattern TOKEN = Pattern.compile("%-?(.)|\\s+|.");
     private static final Pattern ADJOINING_NUMBERS = Pattern.compile("%[YymdHIMS]%[YymdHIMS]");
 
