@@ -44,6 +44,15 @@ class SqlLimitsTest {
                 "SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet' ORDER BY 1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT printf('%d0', next_number('A', i + 1)) FROM t          | a number times ten passes the check for gaps
+            SELECT i FROM t WHERE coalesce(nullif(k, k), '2.60') = 3      | a text beside an integer is rounded
+            """)
+    void whatWouldBeWrongFails(String query, String bug) {
+        ExpectedToFail.because(bug, () -> assertThatThrownBy(() -> rows(query)).isInstanceOf(ReckonException.class));
+    }
+
     @Test
     void aCheckWhoseConditionGuardsItsInputWithAnErrorFailsOnItsRows() {
         String sql = START + """
