@@ -68,6 +68,12 @@ To read its own earlier tables does not exempt a pipeline: one that carries a ba
 such a pipeline has said that it wants no row twice. Without numbers there is no series to go by. A shared table alone would refuse `trial-*` beside
 `live-*`, so the earlier run's path must also match the new key.
 
+### Random weeks
+
+`WeeksTest` plays weeks whose truth it knows, and follows each refusal's advice. On the rule's first form, 2,196 submissions had six faults of
+[three causes](bug-holes-in-the-one-rule.md). After those were mended, 2,032 in 154 weeks had none; all but one of those seeds were new, and two weeks had nights of 5 million rows.
+It plays no retirement, picked day or growing folder, and its two planted faults stand between it and the cluster.
+
 ### What it costs
 
 On 40 million events, with two workers of four slots on 8 cores of an idle machine; the median of nine warm runs, in three rounds by turns:
