@@ -9,5 +9,6 @@
 **Fix.** `Contents` names what cannot be read beside the rest. If the ledger or the logbook knows the key, its run is `missing` and can be
 retired. Otherwise it may hold unknown numbers, so billing waits until it is restored or moved away. A damaged entry at the logbook's end is
 named, and `recover --accept-loss` goes on behind it.
+A second tester (a model) found that a damaged `identity.json` gave a bare parser error. It is now named, with its way on.
 
-**Test.** `WarehouseContract.damagedManifestHidesNoOther...`, `CustodyTest.damagedManifestHarmsOnlyItsOwnRun`, `.damagedLastEntryIsNamedAndCanBeGivenUp`.
+**Test.** `WarehouseContract.damagedManifestHidesNoOther...`, `CustodyTest.damagedManifestHarmsOnlyItsOwnRun`, `.damagedLastEntryIsNamedAndCanBeGivenUp`, `.damagedIdentityIsNamed...`.

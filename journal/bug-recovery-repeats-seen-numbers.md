@@ -12,8 +12,10 @@ all entered runs that it does not know and whose files are there; the others are
 writer finished the entry before its own, which would have let a waiting run overtake. Status shows a committed run's numbers only once
 the logbook has them. It waits up to 5 s for that, and then shows the run without them.
 
+**Left.** A second tester (a model) saw that the end of the series in status still counts the withheld numbers.
+
 **Rejected.** A record outside the logbook is not fenced. An entry before the commit cannot tell a recovery whether the commit happened.
 
 **Cost.** No write more, and no new format. While the warehouse takes no writes, a committed run's `series` is empty.
 
-**Test.** `CustodyTest.runsThatWaitForTheirTurnOutlastTheLedger`.
+**Test.** `CustodyTest.runsThatWaitForTheirTurnOutlastTheLedger`, `WarehouseIdentityTest.numbersAreNotShownUntilTheLogbookHasThem`.

@@ -263,6 +263,20 @@ class CustodyTest {
         }
     }
 
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void damagedIdentityIsNamedWithAWayOnThatWorks() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            Path identity = Files.writeString(warehouse.resolve(".reckon/identity.json"), "");
+            assertThatThrownBy(keeper.custody::verify).hasMessageContainingAll("identity.json is damaged", "delete it");
+            Files.delete(identity);
+            keeper.custody.recover(true);
+            assertThat(keeper.bill("tuesday")).isEqualTo(3);
+            assertThat(keeper.missing.contains(keeper.run("monday"))).isFalse();
+        }
+    }
+
     private Keeper founding(String name) throws Exception {
         return Keeper.founding(root.resolve(name), warehouse);
     }

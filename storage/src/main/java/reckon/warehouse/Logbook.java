@@ -89,11 +89,23 @@ public final class Logbook {
 
     /** Empty for a place that no ledger has taken yet. */
     public Optional<String> identity() {
-        return records.parse(IDENTITY, in -> Json.TEXT.readValue(in.readAllBytes(), Identity.class))
-                .map(identity -> {
-                    FORMAT.check(identity.format(), IDENTITY);
-                    return identity.id();
-                });
+        return records.parse(IDENTITY, in -> parseIdentity(in.readAllBytes())).map(identity -> {
+            FORMAT.check(identity.format(), IDENTITY);
+            return identity.id();
+        });
+    }
+
+    private static Identity parseIdentity(byte[] bytes) {
+        String damaged = ("The warehouse's %s/%s is damaged. Restore that file, or delete it and run"
+                        + " `reckon coordinator recover --accept-loss`, which loses no run.")
+                .formatted(Records.FOLDER, IDENTITY);
+        try {
+            return Optional.ofNullable(Json.TEXT.readValue(bytes, Identity.class))
+                    .filter(identity -> identity.id() != null)
+                    .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, damaged));
+        } catch (JacksonException e) {
+            throw new ReckonException(ReckonException.Kind.DATA, damaged, e);
+        }
     }
 
     /** The entries from the known one on, and the last in any case. All of them if none of this logbook is known. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Ledgers and workers that meet a warehouse which is not theirs, or not all there. */
@@ -125,6 +126,28 @@ class WarehouseIdentityTest {
             assertThat(Outpost.firstOf(cluster.awaitEnd("wednesday"), "INV")).isEqualTo(5);
             assertThat(RunningCluster.rows("SELECT no FROM '" + warehouse + "/*/bills/*.parquet' ORDER BY 1"))
                     .containsExactly("1", "2", "3", "4", "5", "6");
+        }
+    }
+
+    @Test
+    void numbersAreNotShownUntilTheLogbookHasThem() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        try (Outpost cluster = Outpost.on(folder, warehouse)) {
+            cluster.bill("monday", "INV");
+            String id = cluster.status().path("warehouse").path("id").asString();
+            // A link to nothing is no entry, and none can be written in its place.
+            Path next = Files.createSymbolicLink(
+                    warehouse.resolve(".reckon/log-" + id + "-0000000003.json"), folder.resolve("nothing"));
+            cluster.submit("tuesday", "INV");
+            assertThat(cluster.awaitRun("tuesday", "state", "committed").path("series"))
+                    .isEmpty();
+            long shown = cluster.status().path("series").path("INV").asLong();
+            ExpectedToFail.because(
+                    "status shows a series' end that the logbook lacks",
+                    () -> assertThat(shown).isEqualTo(2));
+
+            Files.delete(next);
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
         }
     }
 
