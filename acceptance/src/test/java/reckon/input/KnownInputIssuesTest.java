@@ -79,11 +79,28 @@ class KnownInputIssuesTest {
             delimiter = '~',
             value = {
                 "a record that happens to be a sum is refused~id,who,kg/S1,a,1/S2,b,2/S3,c,3/S4,,6",
+                "a name is taken for a subtotal~id,note,kg/S1,a,1/S2,a,2/S3,a,4/Subtotal gastrectomy,,900/"
+                        + "A0,x,100/A1,x,101/A2,x,102/A3,x,103/A4,x,104/A5,x,105/A6,x,106/A7,x,107/",
+                "a name is taken for a closing line~id,note,kg/"
+                        + "A0,x,100/A1,x,101/A2,x,102/A3,x,103/A4,x,104/A5,x,105/A6,x,106/A7,x,107/End of month adjustment,,5/",
                 "three decimals need an option beside semicolons~who;kg/a;1.250"
             })
     void aCleanFileIsRead(String bug, String text) throws IOException {
         write("a.csv", text);
         ExpectedToFail.because(bug, () -> assertThatCode(() -> rows("a.csv")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void aFileWithALongerLastValueIsNoCopy() throws IOException {
+        write("d7.csv", "fee,amt/rent,100");
+        write("d7b.csv", "fee,amt/rent,1000");
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Source source = catalog.pin(spec("*.csv"));
+            ExpectedToFail.because(
+                    "it is refused as a copy",
+                    () -> assertThatCode(() -> catalog.refuseCopies(source, files()))
+                            .doesNotThrowAnyException());
+        }
     }
 
     @Test
