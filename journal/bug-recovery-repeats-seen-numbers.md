@@ -13,6 +13,8 @@ writer finished the entry before its own, which would have let a waiting run ove
 the logbook has them. It waits up to 5 s for that, and then shows the run without them.
 
 **Left.** A second tester (a model) saw that the end of the series in status still counts the withheld numbers.
+`WarehouseIdentityTest.numbersAreNotShownUntilTheLogbookHasThem` expects that to fail. Ending each series in `CoordinatorApi.status` before its
+first withheld number met the tester's case in a trial; `HistoryCheck` must then expect the same.
 
 **Rejected.** A record outside the logbook is not fenced. An entry before the commit cannot tell a recovery whether the commit happened.
 

@@ -8,7 +8,7 @@ An independent tester (a model) found seven nights that 0.4.0 published rightly 
 - `Subtotals` takes any words after `Subtotal` as its label, without a sum.
 - `EndLines` takes `End of month adjustment` for a closing line.
 
-Four have no test yet:
+`SqlLimitsTest` shows the other four:
 
 - `Subtotals` sees rows that any but a simple filter drops.
 - `TextOrders` counts any `<` in a recursive statement as ordering a column that is only selected.

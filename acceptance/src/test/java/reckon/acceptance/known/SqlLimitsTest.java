@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
@@ -51,6 +54,37 @@ class SqlLimitsTest {
             """)
     void whatWouldBeWrongFails(String query, String bug) {
         ExpectedToFail.because(bug, () -> assertThatThrownBy(() -> rows(query)).isInstanceOf(ReckonException.class));
+    }
+
+    /** In the texts of files a semicolon is a line feed. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            id,x,kg;S1,a,1;S2,a,2;Subtotal,,3;A,b,5;B,b,7;C,b,9;D,b,6;E,b,8 | SELECT sum(kg) FROM 'a.csv' WHERE lower(id) <> 'subtotal'
+            id,name,kg;1,a,2;2,b,3 | FROM read_csv('a.csv', skip = 1, columns = {order_id: 'INT', id: 'VARCHAR', weight: 'INT'})
+            id;1                   | FROM (SELECT concat('2027-01-04 10:00:0', id) AS ts FROM 'a.csv') WHERE day_of(ts) = DATE '2027-01-04'
+            """)
+    void aSoundNightRuns(String file, String query) throws IOException {
+        Files.writeString(engine.input().resolve("a.csv"), file.replace(';', '\n') + "\n");
+        String sql = "CREATE MACRO day_of(x) AS x::DATE, (x, y) AS x::DATE + y; CREATE TABLE result AS " + query;
+        ExpectedToFail.because("a guard refuses it", () -> {
+            try {
+                engine.run(sql, InProcess.OPTIONS);
+            } catch (ReckonException e) {
+                throw new AssertionError(e);
+            }
+        });
+    }
+
+    @Test
+    void aRecursiveStatementMaySelectAColumnWithAStrayValue(@TempDir Path folder) throws IOException {
+        Files.writeString(folder.resolve("a.csv"), "id,d\n1,5\n2,n/a\n3,7\n");
+        Path sql = Files.writeString(folder.resolve("p.sql"), """
+                CREATE TABLE t AS WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM r WHERE x < 3)
+                SELECT x, d FROM r JOIN 'a.csv' ON id = x""");
+        String err = Reckon.call(Map.of("XDG_DATA_HOME", folder.toString()), "explain", sql, "--input", folder)
+                .err();
+        ExpectedToFail.because(
+                "any < counts as ordering it", () -> assertThat(err).doesNotContain("as text"));
     }
 
     @Test
