@@ -118,6 +118,9 @@ sealed interface Event {
     /** Throughout the span an old copy may have been in the warehouse's place. */
     record OldWarehouse(Span span) implements Event {}
 
+    /** By the clock of the logs. */
+    record FullDisks(String node, Instant from, Instant until) implements Event {}
+
     /** Outside such spans a worker could serve any leader, and the store every node. */
     record Away(Span span, String node) implements Event {}
 

@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,6 +28,8 @@ final class Faults {
 
     /** For a node that is woken or reached again to be heard. One that was started counts once the leader knows it. */
     private static final long TO_BE_HEARD = FailureCheck.micros(5);
+
+    private static final Duration TO_BE_LOGGED = Duration.ofSeconds(3);
 
     private final Cluster cluster;
     private final History history;
@@ -110,13 +114,13 @@ final class Faults {
         });
     }
 
-    /** Until they are freed, it can make files but write nothing into any, not even into its log. */
-    void fillDisks(Node node) {
+    /** For so long it can make files but write nothing into any, not even into its log. */
+    void fillDisks(Node node, int millis) {
+        Instant from = Instant.now();
         change("fill the disks of " + node, () -> node.limitFiles("0"));
-    }
-
-    void freeDisks(Node node) {
+        Wait.millis(millis);
         change("free the disks of " + node, () -> node.limitFiles("unlimited"));
+        history.add(new Event.FullDisks(node.id, from, Instant.now().plus(TO_BE_LOGGED)));
     }
 
     /** What the machines of the first nodes send to those of the others vanishes. Clients still reach all. */

@@ -3,6 +3,7 @@ package reckon.acceptance.faults;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,22 +25,29 @@ final class LogCheck {
             "\\b(NullPointer|ClassCast|\\w*IndexOutOfBounds|ConcurrentModification|NoSuchElement|Arithmetic"
                     + "|UnsupportedOperation)Exception"));
 
-    /** What {@link Faults#fillDisks} makes a write fail with, and the Raft library rightly calls an error. */
-    private static final String FULL_DISK = "java.io.IOException: File too large";
-
     private static final int SHOWN_LINES = 6;
 
     private LogCheck() {}
 
-    static List<Violation> of(List<Path> logs) {
+    static List<Violation> of(List<Path> logs, List<Event.FullDisks> full) {
         return logs.stream()
                 .flatMap(log -> recordsOf(log)
-                        .filter(UNEXPECTED.asPredicate().and(text -> !text.contains(FULL_DISK)))
+                        .filter(UNEXPECTED.asPredicate())
+.filter(text -> full.stream().noneMatch(time -> explains(time, log, text)))
                         .map(text -> new Violation(
                                 Violation.Promise.FINISHES,
                                 log.getFileName() + " has "
                                         + text.lines().limit(SHOWN_LINES).toList())))
                 .toList();
+    }
+
+    /** The Raft library rightly calls a failed write an error. The rest of that record is lost with the disk. */
+    private static boolean explains(Event.FullDisks full, Path log, String record) {
+        String[] words = record.split(" ", 3);
+        return log.endsWith(full.node() + ".log")
+                && words[1].equals("ERROR")
+                && Instant.parse(words[0]).isAfter(full.from())
+                && Instant.parse(words[0]).isBefore(full.until());
     }
 
     /** A kill can cut a character in two, which this decoding does not mind. */

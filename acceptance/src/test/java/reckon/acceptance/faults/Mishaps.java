@@ -70,10 +70,7 @@ final class Mishaps {
             }
             case FULL_COORDINATOR -> {
                 beginNights();
-                Node full = leaderOrAny();
-                faults.fillDisks(full);
-                Wait.millis(500 + random.nextInt(6000));
-                faults.freeDisks(full);
+                faults.fillDisks(leaderOrAny(), 500 + random.nextInt(6000));
             }
             case REPLACED_COORDINATOR -> {
                 beginNights();

@@ -333,7 +333,7 @@ class PlantedFaultsTest {
         Files.writeString(log, "\n" + record + "\n", StandardOpenOption.APPEND);
 
         assertThat(trial.logs()).hasSize(5);
-        assertThat(LogCheck.of(List.of(log))).hasSize(1);
+        assertThat(LogCheck.of(List.of(log), List.of())).hasSize(1);
     }
 
     /** Long after the trial, so that its own pauses play no part. */

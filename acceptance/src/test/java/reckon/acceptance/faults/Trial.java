@@ -119,7 +119,7 @@ final class Trial implements AutoCloseable {
         return Stream.of(
                         HistoryCheck.of(events),
                         FailureCheck.of(events, machines()),
-                        LogCheck.of(logs()),
+                        LogCheck.of(logs(), History.only(Event.FullDisks.class, events)),
                         RowCheck.of(events, this::tablesOf, input),
                         BillCheck.of(events, this::chargesOf))
                 .flatMap(List::stream)
