@@ -7,9 +7,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A run may fail only for a cause that promise 6 lists, and only if the history shows that cause while the run lived. */
@@ -65,10 +67,16 @@ final class FailureCheck {
             status.runs()
                     .forEach(run -> heard.add(new Failure(run, status.span().end())));
         }
+        // Only the latest refusals keep their flag.
+        Set<String> refusals = heard.stream()
+                .map(Failure::run)
+                .filter(Event.Run::refused)
+                .map(Event.Run::error)
+                .collect(Collectors.toSet());
         Map<Event.Run, Failure> first = new LinkedHashMap<>();
         heard.stream()
-                .filter(failure ->
-                        failure.run().state().equals("failed") && !failure.run().refused())
+                .filter(failure -> failure.run().state().equals("failed")
+                        && !refusals.contains(failure.run().error()))
                 .sorted(Comparator.comparingLong(Failure::heardAt))
                 .forEach(failure -> first.putIfAbsent(failure.run(), failure));
         return List.copyOf(first.values());

@@ -133,7 +133,7 @@ final class HistoryCheck {
                     Event.Due _,
                     Event.Doomed _,
                     Event.Away _,
-Event.FullDisks _,
+                    Event.FullDisks _,
                     Event.OldLedger _,
                     Event.OldWarehouse _,
                     Event.Alone _,

@@ -33,7 +33,7 @@ final class LogCheck {
         return logs.stream()
                 .flatMap(log -> recordsOf(log)
                         .filter(UNEXPECTED.asPredicate())
-.filter(text -> full.stream().noneMatch(time -> explains(time, log, text)))
+                        .filter(text -> full.stream().noneMatch(time -> explains(time, log, text)))
                         .map(text -> new Violation(
                                 Violation.Promise.FINISHES,
                                 log.getFileName() + " has "
