@@ -12,8 +12,6 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import reckon.ledger.Command;
@@ -37,7 +35,6 @@ class DamagedFolderTest {
 
     @ParameterizedTest
     @EnumSource
-    @Execution(ExecutionMode.CONCURRENT)
     void memberMendsItself(Damage damage) throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).found()) {
             cluster.commit(new Command.StartSeries("early", 1));
@@ -72,7 +69,6 @@ class DamagedFolderTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void leaderWhoseSnapshotHasRottedStillFillsAnEmptyMember() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 3).found()) {
             cluster.commit(new Command.StartSeries("early", 1));

@@ -13,8 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 
@@ -46,7 +44,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void wipedMemberCatchesUpAndThenCountsForAMajority() throws Exception {
         cluster.stop(first);
         cluster.wipe(first);
@@ -60,7 +57,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void memberWhoseDiskFailsStopsAndThenPassesTheGateAgain() throws Exception {
         cluster.wipe(first);
         cluster.commit(new Command.StartSeries("late", 2));
@@ -71,7 +67,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void oldDiskDoesNotElectALaggingMember() throws Exception {
         commitOnLeaderAndFirstAlone();
         cluster.stop(leader, first);
@@ -89,7 +84,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void twoRestartTogetherOneOfThemWiped() throws Exception {
         cluster.commit(new Command.StartSeries("late", 2));
         cluster.stop(leader, first);
@@ -100,7 +94,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void twoEmptyDisksWaitForTheOperator() throws Exception {
         cluster.stop(first, second);
         cluster.wipe(first);
@@ -114,7 +107,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void memberThatMissedARecoveryGivesUpItsLog() throws Exception {
         String ledgerId = cluster.leader().read(LedgerView::ledgerId);
         commitOnLeaderAndFirstAlone();
@@ -140,7 +132,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void replacementJoinsAndTheReplacedMemberStaysOut() throws Exception {
         LedgerConfig old = cluster.config(first);
         cluster.stop(first);
@@ -166,7 +157,6 @@ class RestartTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void recoveryGoesOnFromAReplacementThatTheOthersOptionsDoNotName() throws Exception {
         List<LedgerConfig> stale = List.of(cluster.config(leader), cluster.config(second));
         cluster.stop(first);

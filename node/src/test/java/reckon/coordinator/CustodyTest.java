@@ -11,8 +11,6 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
@@ -32,7 +30,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void backupThatIsRestoredUnderANewClusterStopsItUntilItIsRecovered() throws Exception {
         Path backup = root.resolve("backup");
         try (Keeper lost = Keeper.founding(root.resolve("lost"), backup)) {
@@ -51,7 +48,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void laterBackupOverARebuiltLedgersEntryIsNoticed() throws Exception {
         Path later = root.resolve("later");
         try (Keeper lost = Keeper.founding(root.resolve("lost"), later)) {
@@ -69,7 +65,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void foreignRunStopsAdmissionAndNeverTakesACommittedRunsKey() throws Exception {
         Path trial = root.resolve("trial-warehouse");
         try (Keeper other = Keeper.founding(root.resolve("trial"), trial)) {
@@ -92,7 +87,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted() throws Exception {
         try (Keeper forced = Keeper.resuming(root.resolve("lost"), warehouse)) {
             assertThat(forced.problem()).contains("not mounted");
@@ -104,7 +98,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void runsThatWaitForTheirTurnOutlastTheLedger() throws Exception {
         try (Keeper lost = founding("lost");
                 Publisher publisher = new Publisher(lost.services, lost.term)) {
@@ -131,7 +124,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void openRunDoesNotGoOnAfterARecoveryThatMayHaveLostItsEnd() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -149,7 +141,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
         Keeper deposed = founding("ledger");
         assertThat(deposed.problem()).isEmpty();
@@ -171,7 +162,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void voidRunIsNotFinishedByALaterLedgerAndKeepsItsNumbers() throws Exception {
         try (Keeper lost = founding("lost")) {
             assertThat(lost.problem()).isEmpty();
@@ -193,7 +183,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void damagedManifestHarmsOnlyItsOwnRun() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -217,7 +206,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void damagedLastEntryIsNamedAndCanBeGivenUp() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -230,7 +218,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void retiredRunThatABackupBringsBackIsRetiredAgain() throws Exception {
         try (Keeper keeper = founding("ledger");
                 Housekeeping housekeeping = new Housekeeping(keeper.services, keeper.custody)) {
@@ -250,7 +237,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void warehouseThatTakesNoWritesIsStillInStep() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
@@ -264,7 +250,6 @@ class CustodyTest {
     }
 
     @Test
-    @Execution(ExecutionMode.CONCURRENT)
     void damagedIdentityIsNamedWithAWayOnThatWorks() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
