@@ -18,6 +18,9 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.acceptance.cluster.Reckon;
@@ -38,6 +41,8 @@ import tools.jackson.databind.node.ObjectNode;
  * {@code pipeline.sql} and an {@link Expectations expected.txt}. {@code -Dcases=REGEX} runs only some.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("FileCasesTest")
 class FileCasesTest {
     private static final Path CASES = Installation.home().resolve("acceptance/src/test/cases");
 

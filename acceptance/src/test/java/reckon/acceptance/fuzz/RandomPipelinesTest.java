@@ -9,8 +9,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** For other seeds, set {@code -Dfuzz.first=N -Dfuzz.seeds=COUNT}, and perhaps {@code -Dfuzz.threads}. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RandomPipelinesTest")
 class RandomPipelinesTest {
     private static final int USUAL_SEEDS = 200;
 

@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.acceptance.planner.InProcess;
@@ -18,6 +21,8 @@ import reckon.sql.Databases;
 import reckon.sql.Sql;
 
 /** The corpus of the sql module, through the real planner and kernel, with a few rows in each task. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("CorpusTest")
 class CorpusTest {
     private static final Path CORPUS = Installation.home().resolve("sql/src/test/resources/reckon/sql");
 

@@ -11,10 +11,15 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.local.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** TPC-H, and the mistakes with plans and keys that other engines have made, on real processes. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("OnClusterTest")
 class OnClusterTest {
     /** Enough that each exchange has several partitions. */
     private static final int ROWS = 600_000;
