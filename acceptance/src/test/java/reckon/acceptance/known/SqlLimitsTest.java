@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
@@ -75,16 +74,6 @@ class SqlLimitsTest {
         List<String> rows = rows(query);
         ExpectedToFail.because(
                 "a result differs from DuckDB 1.5.1", () -> assertThat(rows).containsExactly(released));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"trim(n::VARCHAR) || '5'", "printf('%01d5', n)"})
-    void aDigitAfterANumberFailsTheCheckForGaps(String shown) {
-        String sql = START + "CREATE TABLE result AS SELECT " + shown
-                + " AS no FROM (SELECT next_number('A', i + 1) AS n FROM t)";
-        ExpectedToFail.because(
-                "the form passes for a plain number",
-                () -> assertThatCode(() -> engine.run(sql, InProcess.OPTIONS)).isInstanceOf(ReckonException.class));
     }
 
     @Test

@@ -91,7 +91,7 @@ final class CheckGaps {
         Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), arrived.ref(), NumberTags.SEPARATOR);
         Rel each = new Rel.Project(
                 new Rel.Unnest(shown, List.of(new Assignment(one, parts))),
-                List.of(new Assignment(tag, NumberTags.withoutStamps(one.ref()))));
+                List.of(new Assignment(tag, NumberTags.bare(one.ref()))));
         Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), tag, false);
         Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, each, List.of(tags), Expr.Literal.TRUE, null);
         Column count = context.columns.create("lost", Type.BIGINT);

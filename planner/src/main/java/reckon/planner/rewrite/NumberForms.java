@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Type;
@@ -29,26 +30,33 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
             return Optional.empty();
         }
         return switch (function) {
-            case "concat" -> spelled(shown);
+            case "concat" -> Optional.of(joined(position, Spelling.literal(""), shown));
             case "concat_ws" ->
-                when(position > 0, unlessNull(List.of(arguments.getFirst()), shown))
-                        .flatMap(this::spelled);
-            case "||" -> spelled(unlessNull(others(position), shown));
+                position == 0
+                        ? Optional.empty()
+                        : Optional.of(joined(
+                                position, arguments.getFirst(), unlessNull(List.of(arguments.getFirst()), shown)));
+            case "||" -> Optional.of(joined(position, Spelling.literal(""), unlessNull(others(position), shown)));
             case "printf", "format" ->
-                formatted(position, unlessNull(others(position), shown)).flatMap(this::spelled);
+                new Formats(function, arguments, numbers).from(position, unlessNull(others(position), shown));
             case "upper", "ucase", "lower", "lcase", "strip_accents", "nfc_normalize", "json" -> Optional.of(shown);
             case "lpad", "rpad" ->
                 when(
                         position == 0 && addsNone(function.equals("lpad") ? "1-9" : "0-9"),
-                        shown.onlyIf(compare(Expr.Comparison.LESS_OR_EQUAL, length(given), length(call))));
-            case "trim", "ltrim", "rtrim", "left", "right", "substr", "substring", "array_slice", "split_part" ->
-                when(position == 0 && given.type().kind() == Type.Kind.VARCHAR, uncut(given, shown));
-            case "replace" -> replaced(position, shown).flatMap(this::spelled);
-            case "regexp_replace", "translate" -> when(position == 0 && addsNone("0-9"), uncut(given, shown));
+                        padded(shown.onlyIf(compare(Expr.Comparison.LESS_OR_EQUAL, length(given), length(call)))));
+            case "trim", "ltrim", "rtrim" -> when(position == 0, edited(given, shown));
+            case "left", "split_part" -> when(position == 0, uncut(given, shown));
+            case "right", "substr", "substring", "array_slice" ->
+                when(position == 0 && given.type().kind() == Type.Kind.VARCHAR, shown)
+                        .map(whole -> tail(uncut(given, whole)));
+            case "replace" -> replaced(position, shown);
+            case "regexp_replace", "translate" -> when(position == 0 && addsNone("0-9"), edited(given, shown));
             case "+" ->
                 when(
                         others(position).stream().noneMatch(numbers::isReadBy),
-                        shown.onlyIf(Expr.call("suffix", Type.BOOLEAN, asText(call), asText(given))));
+                        shown.onlyIf(Expr.call("suffix", Type.BOOLEAN, asText(call), asText(given)))
+                                // Digits before the number, as in 2027000000 + n, fix its width.
+                                .withWidthIf(new Expr.Not(sameText(call, given))));
             case "%" -> when(position == 0 && isPowerOfTen(arguments.getLast()), unchanged(given, shown));
             case "abs", "round", "trunc", "floor", "ceil", "greatest", "least" -> Optional.of(unchanged(given, shown));
             default -> Optional.empty();
@@ -68,7 +76,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
                     if (isPowerOfTen(factors.getLast())) {
                         Expr leading = asText(Expr.call("//", call.type(), call, factors.getLast()));
                         Expr fits = Expr.call("suffix", Type.BOOLEAN, leading, asText(factors.getFirst()));
-                        numbers.in(factors.getFirst()).forEach(number -> shown.add(number.onlyIf(fits)));
+                        numbers.in(factors.getFirst())
+                                .forEach(number -> shown.add(number.onlyIf(fits).withCheckDigits()));
                     }
                 }
             }
@@ -86,16 +95,68 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
                 : List.of(value);
     }
 
+    private Shown joined(int position, Expr separator, Shown shown) {
+        Expr earlier = arguments.get(Math.max(position - 1, 0));
+        // As in repeat('0', 6 - length(n::VARCHAR)) || n.
+        Shown padded = position > 0 && numbers.isMadeFromThem(earlier)
+                ? shown.withWidthIf(matches(asText(earlier), "^0*$"))
+                : shown;
+        List<Expr> after = arguments.stream()
+                .skip(position + 1L)
+                .flatMap(value -> Stream.of(separator, value))
+                .toList();
+        return Spelling.followed(arguments.get(position), padded, after, numbers);
+    }
+
+    /** A width such as {@code greatest(6, length(no))} is fixed as far as its constant goes. */
+    private Shown padded(Shown shown) {
+        Expr width = arguments.get(1) instanceof Expr.Cast cast ? cast.input() : arguments.get(1);
+        boolean isAtLeast = width instanceof Expr.Call most && most.function().equals("greatest");
+        return (isAtLeast ? width.operands() : List.of(width))
+                .stream()
+                        .filter(fixed -> !numbers.isMadeFromThem(fixed))
+                        .findFirst()
+                        .map(fixed -> Spelling.padded(arguments.getFirst(), shown, fixed))
+                        .orElse(shown);
+    }
+
+    /** The last characters of a text that has enough of them are a fixed width, as in {@code right('000000' || n, 6)}. */
+    private Shown tail(Shown shown) {
+        String sign = function.equals("right") ? "" : "-";
+        Expr length = Expr.call("concat", Type.VARCHAR, Spelling.literal(sign), length(call));
+        return arguments.size() < 2 || numbers.isMadeFromThem(arguments.get(1))
+                ? shown
+                : shown.withWidthIf(sameText(length, arguments.get(1)));
+    }
+
     /** A placeholder such as <code>{year}</code> is no part of a number, whatever is put in its place. */
     private Optional<Shown> replaced(int position, Shown shown) {
+        Expr given = arguments.get(position);
         if (position == 2) {
-            return Optional.of(shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst())));
+            Shown placed = shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst()));
+            return Optional.of(Spelling.followed(given, placed, List.of(afterPlaceholder()), numbers));
         }
-        return text(arguments.get(1))
-                        .filter(sought -> sought.matches("\\D{2,}"))
-                        .isPresent()
-                ? when(position == 0, unlessNull(others(position), shown))
-                : when(position == 0 && addsNone("0-9"), uncut(arguments.get(position), shown));
+        if (text(arguments.get(1)).filter(sought -> sought.matches("\\D{2,}")).isEmpty()) {
+            return when(position == 0 && addsNone("0-9"), edited(given, shown));
+        }
+        Shown kept = unlessNull(others(position), shown);
+        return when(
+                position == 0,
+                numbers.isMadeFromThem(arguments.getLast()) ? kept.withCheckDigits() : stillEnded(given, kept));
+    }
+
+    private Expr afterPlaceholder() {
+        Expr template = arguments.getFirst();
+        Expr sought = arguments.get(1);
+        return text(template)
+                .flatMap(whole -> text(sought).map(each -> whole.split(Pattern.quote(each), 2)))
+                .filter(parts -> parts.length == 2)
+                .map(parts -> Spelling.literal(parts[1]))
+                .orElseGet(() -> Expr.call("split_part", Type.VARCHAR, template, sought, Expr.bigint(2)));
+    }
+
+    static Expr matches(Expr text, String pattern) {
+        return Expr.call("regexp_matches", Type.BOOLEAN, text, Spelling.literal(pattern));
     }
 
     static Optional<String> text(Expr value) {
@@ -106,26 +167,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
         return new Expr.Not(new Expr.IsNull(value));
     }
 
-    private Optional<Shown> formatted(int position, Shown shown) {
-        Expr format = arguments.getFirst();
-        if (format instanceof Expr.Literal || position == 0) {
-            return text(format)
-                    .filter(text -> Formats.wholeArguments(function, text).contains(position))
-                    .map(_ -> shown);
-        }
-        Expr pattern = new Expr.Literal(Type.VARCHAR, Formats.wholeUpTo(function, position));
-        return Optional.of(shown.onlyIf(Expr.call("regexp_matches", Type.BOOLEAN, format, pattern)));
-    }
-
     private List<Expr> others(int position) {
         return Lists.join(arguments.subList(0, position), arguments.subList(position + 1, arguments.size()));
-    }
-
-    private Optional<Shown> spelled(Shown shown) {
-        Spelling spelling = Spelling.of(call);
-        return spelling.parts().equals(List.of(new Spelling.Part(call, false)))
-                ? Optional.of(shown)
-                : spelling.keeps(shown, numbers);
     }
 
     /** Whether the third argument, which the function puts in, is without these digits. */
@@ -138,6 +181,14 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
 
     private Shown uncut(Expr given, Shown shown) {
         return shown.narrowed(NumberTags.uncut(given, call, shown.tags()));
+    }
+
+    private Shown edited(Expr given, Shown shown) {
+        return stillEnded(given, uncut(given, shown));
+    }
+
+    private Shown stillEnded(Expr given, Shown shown) {
+        return shown.narrowed(NumberTags.stillEnded(given, call, shown.tags()));
     }
 
     private Shown unchanged(Expr given, Shown shown) {

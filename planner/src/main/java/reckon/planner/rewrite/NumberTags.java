@@ -10,6 +10,7 @@ import reckon.plan.Type;
 /**
  * Formulas on tags. A tag names a drawn number and its series, and a text holds the tags of all numbers that a value
  * shows, or is NULL. A number that enters a list is stamped with the hash of its leaf, by which it is found there again.
+ * A number that other digits may follow, as {@link Spelling} says, is marked with a letter after the space.
  */
 final class NumberTags {
     static final Expr NONE = text(null);
@@ -18,6 +19,9 @@ final class NumberTags {
     private static final String HOLE = "\0";
     private static final String DIGITS = "split_part(split_part(tag, ':', -1), ' ', 1)";
     private static final String STAMP = "split_part(tag, ':', 1)";
+    private static final String FIXED_WIDTH = "w";
+    private static final String CHECK_DIGITS = "c";
+    private static final String IS_MARKED = "regexp_matches(tag, '[" + FIXED_WIDTH + CHECK_DIGITS + "]')";
 
     private NumberTags() {}
 
@@ -26,8 +30,23 @@ final class NumberTags {
         return Expr.call("concat", Type.VARCHAR, numbering.result().ref(), text(" "), series);
     }
 
-    static Expr withoutStamps(Expr tag) {
-        return Expr.call("split_part", Type.VARCHAR, tag, text(":"), Expr.bigint(-1));
+    /** As it was drawn, without stamps and marks. */
+    static Expr bare(Expr tag) {
+        Expr unstamped = Expr.call("split_part", Type.VARCHAR, tag, text(":"), Expr.bigint(-1));
+        return replaced(withoutWidth(unstamped), text(CHECK_DIGITS), text(""));
+    }
+
+    static Expr withCheckDigits(Expr tags) {
+        return replaced(tags, text(" "), text(" " + CHECK_DIGITS));
+    }
+
+    static Expr withWidthIf(Expr condition, Expr tags) {
+        return replaced(
+                tags, text(" "), new Expr.Case(List.of(condition), List.of(text(" " + FIXED_WIDTH)), text(" ")));
+    }
+
+    static Expr withoutWidth(Expr tags) {
+        return replaced(tags, text(FIXED_WIDTH), text(""));
     }
 
     static Expr onlyIf(Expr condition, Expr tags) {
@@ -100,16 +119,45 @@ final class NumberTags {
                 tags);
     }
 
-    /** Those whose digits do not end the text, or also stand whole before its end. */
-    static Expr notLastIn(Expr text, Expr tags) {
+    /** Those that still have an end once the rest is written after the text. */
+    static Expr endedIn(Expr text, Expr rest, Expr tags) {
+        String hasEnd = "CASE WHEN " + IS_MARKED + " OR NOT suffix(given.text, " + DIGITS
+                + ") THEN true ELSE regexp_matches(given.text, " + DIGITS + " || '\\D') END";
         return sql(
                 let(
-                        "'text': CAST(" + HOLE + " AS VARCHAR)",
-                        where("NOT suffix(given.text, " + DIGITS + ") OR regexp_matches(given.text, " + DIGITS
-                                + " || '\\D')")),
+                        "'text': CAST(" + HOLE + " AS VARCHAR), 'runs_on': regexp_matches(" + HOLE + ", '^\\d')",
+                        where("CASE WHEN given.runs_on THEN " + hasEnd + " ELSE true END")),
                 Type.VARCHAR,
                 text,
+                rest,
                 tags);
+    }
+
+    /** For a function that can take out a number's padding, or what stood between it and other digits. */
+    static Expr stillEnded(Expr before, Expr after, Expr tags) {
+        String runs = "regexp_replace(' ' || CAST(" + HOLE + " AS VARCHAR) || ' ', '\\D+', ' ', 'g')";
+        String fewer = "len(regexp_extract_all(given.after, '%1$s')) < len(regexp_extract_all(given.before, '%1$s'))";
+        String isUnpadded = "(" + fewer.formatted("0") + " AND " + fewer.formatted("(^|\\D)0") + ") OR "
+                + fewer.formatted("^ +[1-9]");
+        Expr marked = sql(
+                let(
+                        "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
+                        "replace(" + joined("given.tags") + ", CASE WHEN " + isUnpadded + " THEN '" + FIXED_WIDTH
+                                + "' ELSE '' END, '')"),
+                Type.VARCHAR,
+                before,
+                after,
+                tags);
+        String hasEnd = "CASE WHEN " + IS_MARKED + " THEN true ELSE contains(given.after, " + DIGITS + " || ' ') END";
+        return sql(
+                let(
+                        "'before': " + runs + ", 'after': " + runs,
+                        "CASE WHEN given.before = given.after THEN " + joined("given.tags") + " ELSE " + where(hasEnd)
+                                + " END"),
+                Type.VARCHAR,
+                before,
+                after,
+                marked);
     }
 
     /** For a lambda, whose body is not known: what it makes of a number must have the digits, apart from any other. */
@@ -141,6 +189,10 @@ final class NumberTags {
 
     private static String joined(String tags) {
         return "list_aggr(" + tags + ", 'string_agg', ',')";
+    }
+
+    private static Expr replaced(Expr tags, Expr sought, Expr replacement) {
+        return Expr.call("replace", Type.VARCHAR, tags, sought, replacement);
     }
 
     private static Expr sql(String text, Type type, Expr... operands) {

@@ -3,6 +3,7 @@ package reckon.planner.rewrite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,10 +32,6 @@ final class NumberTrail {
      * @param complete whether no numbered row can have been lost on the way
      */
     record Path(Column tag, List<Place> showing, boolean complete) {
-        ShownNumbers shown() {
-            return new ShownNumbers(tag, showing);
-        }
-
         Path lossy() {
             return new Path(tag, showing, false);
         }
@@ -51,6 +48,7 @@ final class NumberTrail {
     private final int numberingId;
     private final ColumnFactory columns;
     private final Map<String, List<Path>> pathsOfSteps = new HashMap<>();
+    private final Set<Column> computed = new HashSet<>();
 
     NumberTrail(int numberingId, ColumnFactory columns) {
         this.numberingId = numberingId;
@@ -110,6 +108,9 @@ final class NumberTrail {
         List<Column> names = new ArrayList<>(read.columns());
         List<Column> origins = new ArrayList<>(read.origins());
         List<Path> paths = new ArrayList<>();
+        read.assignments().stream()
+                .filter(each -> computed.containsAll(each.value().reads()))
+                .forEach(each -> computed.add(each.column()));
         for (Path path : through(read.assignments(), pathsOfSteps.getOrDefault(read.step(), List.of()))) {
             names.add(columns.copy(path.tag()));
             origins.add(path.tag());
@@ -125,7 +126,10 @@ final class NumberTrail {
         for (Path path : fewest(arriving)) {
             Map<Shown, List<Place>> byTags = new LinkedHashMap<>();
             for (Assignment assignment : project.assignments()) {
-                for (Shown shown : path.shown().in(assignment.value())) {
+                if (numbersOf(path).isMadeFromThem(assignment.value())) {
+                    computed.add(assignment.column());
+                }
+                for (Shown shown : numbersOf(path).in(assignment.value())) {
                     byTags.computeIfAbsent(shown.at(Route.WHOLE), _ -> new ArrayList<>())
                             .add(new Place(assignment.column(), shown.route()));
                 }
@@ -134,6 +138,10 @@ final class NumberTrail {
                     paths.add(new Path(assign(tags, shown.tags()), showing, shown.always() && path.complete())));
         }
         return new Tagged(new Rel.Project(project.input(), Lists.join(project.assignments(), tags)), paths);
+    }
+
+    private ShownNumbers numbersOf(Path path) {
+        return new ShownNumbers(path.tag(), path.showing(), computed);
     }
 
     private static List<Path> fewest(List<Path> paths) {
@@ -176,7 +184,7 @@ final class NumberTrail {
                     if (lists
                             || ShownNumbers.joins(
                                     call.function(), call.arguments().getLast())) {
-                        Shown shown = lists ? given.listed(value) : given.at(Route.WHOLE);
+                        Shown shown = lists ? given.listed(value) : joined(call, given);
                         List<Expr> arguments =
                                 List.of(assign(before, shown.tags()).ref(), NumberTags.SEPARATOR);
                         calls.add(new AggregateCall(tag, "string_agg", arguments, false, call.filter(), List.of()));
@@ -193,6 +201,15 @@ final class NumberTrail {
         }
         Rel groups = new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls);
         return new Tagged(Rel.Project.extend(groups, after), paths);
+    }
+
+    /** Without a separator, a text like its own follows each text. */
+    private static Shown joined(AggregateCall call, Shown given) {
+        Expr text = new Expr.Cast(call.arguments().getFirst(), Type.VARCHAR, false);
+        Shown whole = given.at(Route.WHOLE);
+        return Spelling.isEmpty(call.arguments().getLast())
+                ? whole.narrowed(NumberTags.endedIn(text, text, whole.tags()))
+                : whole;
     }
 
     /** A window's result shows a number in the number's own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
@@ -221,7 +238,7 @@ final class NumberTrail {
         List<Path> paths = new ArrayList<>(lossy(arriving));
         for (Path path : fewest(arriving)) {
             for (Assignment list : unnest.lists()) {
-                for (Shown shown : path.shown().in(list.value())) {
+                for (Shown shown : numbersOf(path).in(list.value())) {
                     if (shown.route().startsWith(Route.ELEMENT) && !list.value().makesChoice()) {
                         Column tag = columns.copy(path.tag());
                         lists.add(
@@ -235,10 +252,10 @@ final class NumberTrail {
         return new Tagged(new Rel.Unnest(unnest.input(), lists), paths);
     }
 
-    private static List<Shown> given(AggregateCall call, Path path) {
+    private List<Shown> given(AggregateCall call, Path path) {
         return call.arguments().isEmpty()
                 ? List.of()
-                : path.shown().in(call.arguments().getFirst());
+                : numbersOf(path).in(call.arguments().getFirst());
     }
 
     /** With a count, as in {@code max(n, 3)}, the result is a list instead. */
@@ -300,12 +317,12 @@ final class NumberTrail {
     }
 
     /** Through renames. A path ends where no column shows its number any more. */
-    private static List<Path> through(List<Assignment> assignments, List<Path> paths) {
+    private List<Path> through(List<Assignment> assignments, List<Path> paths) {
         return paths.stream()
                 .map(path -> new Path(
                         path.tag(),
                         assignments.stream()
-                                .flatMap(assignment -> path.shown().in(assignment.value()).stream()
+                                .flatMap(assignment -> numbersOf(path).in(assignment.value()).stream()
                                         .map(shown -> new Place(assignment.column(), shown.route())))
                                 .toList(),
                         path.complete()))

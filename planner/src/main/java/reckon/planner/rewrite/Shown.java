@@ -22,6 +22,15 @@ record Shown(Expr tags, Route route, boolean always) {
         return narrowed(NumberTags.onlyIf(condition, tags));
     }
 
+    Shown withCheckDigits() {
+        return new Shown(NumberTags.withCheckDigits(tags), route, always);
+    }
+
+    /** In the rows where the numbers now stand in a fixed width. */
+    Shown withWidthIf(Expr condition) {
+        return condition.makesChoice() ? this : new Shown(NumberTags.withWidthIf(condition, tags), route, always);
+    }
+
     /** Once the value has become an element of a list. */
     Shown listed(Expr value) {
         return new Shown(NumberTags.stamped(tags, value, route), route.under(Route.ELEMENT), always);

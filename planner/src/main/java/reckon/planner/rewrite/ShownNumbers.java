@@ -22,8 +22,9 @@ import reckon.plan.Type;
  * here those of lists, structs and branches, and in {@link NumberForms} those of texts and sums.
  *
  * @param tag names the numbers that the places show, as in {@link NumberTrail.Path}
+ * @param computed the columns that are made from the numbers, whether or not they show them
  */
-record ShownNumbers(Column tag, List<Place> showing) {
+record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
     record Place(Column column, Route route) {}
 
     /** Aggregates and window functions that give one of their values, or do so for a single one. */
@@ -70,6 +71,16 @@ record ShownNumbers(Column tag, List<Place> showing) {
     boolean isReadBy(Expr value) {
         Set<Column> reads = value.reads();
         return showing.stream().anyMatch(place -> reads.contains(place.column()));
+    }
+
+    /** As check digits are. The other fields of a struct that has a number are not. */
+    boolean isMadeFromThem(Expr value) {
+        return switch (value) {
+            case Expr.Ref(Column column) -> computed.contains(column) || isReadBy(value);
+            case Expr.Call call
+            when call.function().equals("struct_extract") -> !in(value).isEmpty();
+            default -> value.operands().stream().anyMatch(this::isMadeFromThem);
+        };
     }
 
     private static boolean joinsTexts(Expr value) {
@@ -156,7 +167,12 @@ record ShownNumbers(Column tag, List<Place> showing) {
 
     private static Optional<Shown> inAggregate(Expr call, String function, Shown shown) {
         if (joins(function, call.operands().getLast())) {
-            return Optional.of(shown.at(Route.WHOLE).onlyIf(NumberForms.isNotNull(call)));
+            Shown whole = shown.at(Route.WHOLE).onlyIf(NumberForms.isNotNull(call));
+            Expr list = call.operands().getFirst();
+            return Optional.of(
+                    Spelling.isEmpty(call.operands().getLast())
+                            ? whole.narrowed(NumberTags.stillEnded(list, call, whole.tags()))
+                            : whole);
         }
         return PICKING.matcher(function).matches() ? picked(call, shown) : Optional.empty();
     }
@@ -196,9 +212,10 @@ record ShownNumbers(Column tag, List<Place> showing) {
         if (shown.route().isWhole()) {
             boolean isExact =
                     !cast.tryCast() && to.isExact() && cast.input().type().equals(Type.BIGINT);
+            Expr kept = NumberTags.stillEnded(cast.input(), cast, NumberTags.uncut(cast.input(), cast, shown.tags()));
             return to.kind() == Type.Kind.BOOLEAN || !to.children().isEmpty()
                     ? Optional.empty()
-                    : Optional.of(isExact ? shown : shown.narrowed(NumberTags.uncut(cast.input(), cast, shown.tags())));
+                    : Optional.of(isExact ? shown : shown.narrowed(kept));
         }
         if (to.equals(Type.listOf(Type.VARCHAR)) && shown.route().steps().equals(List.of(Route.ELEMENT))) {
             return Optional.of(shown);

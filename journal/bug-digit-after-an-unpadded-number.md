@@ -1,0 +1,13 @@
+# A digit after a trimmed or too narrowly padded number passed the check for gaps
+
+- **Found by** an independent tester (a model) of [the last fix](bug-forms-that-still-pass.md).
+- **How it showed.** `trim(n::VARCHAR) || '5'` and `printf('%01d5', n)` were published with exit 0. Of 25 forms of that kind that a developer (a model) then wrote, 24 passed. One was `no || k` with `no` from an earlier view, where invoices 1 and 11 can get one text.
+- **Cause.** `Spelling` took one formula apart. Whatever it could not take apart was trusted, and so was any width, even one that the number had outgrown.
+- **Fix.** One rule, in each row: a number ends at anything but a digit, at check digits made from it, or at a fixed width that it fits. The last two are marks in the number's tag, so they travel through views, branches and lists. A function that takes out padding removes the mark, and one that takes out separators must leave an end. Nested formulas are no longer taken apart.
+- **Test.** `ShownNumbersTest`. Twenty new forms there must pass, and check digits from an earlier view now do.
+- **Cost.** `printf('%03d%d', n, k)` fails from number 1000 on, as `lpad` always did. Forms with digits after the number now need the check's join, unless an output has the plain number.
+
+A width kept in the plan lost on paper: branches of a `CASE` can differ, and whether a number fits is known only in its row.
+
+Whether an unmarked number ends its text is still read from its digits. So `no || '5'` passes for number 7 if `no` is `'2027-' || n` from an earlier view. The run passes only if that holds for all of its numbers.
+Any formula on the number counts as its check digits, even one that is always 5.
