@@ -64,10 +64,21 @@ class FormerLogTest {
         assertAsTold(release, leader, follower, replay(entries).upgraded());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0.5.0", "0.6.0"})
+    void logOfDecisionsOpensAsItIs(String release) throws IOException {
+        List<LogEntryProto> entries = entriesOf(release);
+        assertAsTold(release, fromSnapshot(release, entries), replay(entries));
+    }
+
+    /** The early runs are in the snapshot, and the late ones in the log after it. */
     @Test
-    void logOfDecisionsOpensAsItIs() throws IOException {
-        List<LogEntryProto> entries = entriesOf("0.5.0");
-        assertAsTold("0.5.0", fromSnapshot("0.5.0", entries), replay(entries));
+    void refusalsAndFiltersOfRelease060AreKept() throws IOException {
+        LedgerView view = fromSnapshot("0.6.0", entriesOf("0.6.0")).view();
+        assertThat(view.runs().stream().filter(run -> run.result().refused()).map(Run::key))
+                .containsExactlyInAnyOrder("early-same-rows", "early-narrow", "late-same-rows", "late-narrow");
+        assertThat(Stream.of("early-next", "late-next"))
+                .allSatisfy(key -> assertThat(view.run(key).orElseThrow().profile().night().filters()).isNotNull());
     }
 
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {

@@ -28,6 +28,12 @@ class MemberFolderTest {
         assertThatThrownBy(() -> folderOf("c0").open()).hasMessageContaining("belongs to coordinator 'c1'");
     }
 
+    @Test
+    void opensTheLabelOfRelease060() throws Exception {
+        Files.copy(Path.of("src/test/resources/release-0.6.0/member.json"), root.resolve("member.json"));
+        assertThat(folderOf("coordinator-1").open().founder()).isTrue();
+    }
+
     private MemberFolder folderOf(String id) {
         return new MemberFolder(
                 new LedgerConfig(id, root, List.of(new Member(id, "127.0.0.1", 1)), new Identity(root, root, root)));
