@@ -78,7 +78,9 @@ class FormerLogTest {
         assertThat(view.runs().stream().filter(run -> run.result().refused()).map(Run::key))
                 .containsExactlyInAnyOrder("early-same-rows", "early-narrow", "late-same-rows", "late-narrow");
         assertThat(Stream.of("early-next", "late-next"))
-                .allSatisfy(key -> assertThat(view.run(key).orElseThrow().profile().night().filters()).isNotNull());
+                .allSatisfy(key -> assertThat(
+                                view.run(key).orElseThrow().profile().night().filters())
+                        .isNotNull());
     }
 
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {

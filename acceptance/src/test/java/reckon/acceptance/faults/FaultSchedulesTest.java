@@ -89,6 +89,13 @@ class FaultSchedulesTest extends SharedTrial {
     }
 
     @Test
+    void theLeaderIsKilledNearTheEnd() {
+        Caught run = Caught.atProgress(trial, night("near-the-end"), 0.95);
+        faults.kill(List.of(cluster.leader()));
+        var _ = run.published();
+    }
+
+    @Test
     void theLeaderIsCutOffWithAMachine() {
         cutOffBusyMachineWith("leader-cut-off", cluster.leader());
     }
@@ -127,6 +134,7 @@ class FaultSchedulesTest extends SharedTrial {
         Caught run = Caught.asWritingBegins(trial, night("store-destroyed"));
         faults.wipe(List.of(cluster.store().getLast()));
         var _ = run.published();
+        var _ = trial.submit(night("after-the-store")).published();
     }
 
     @Test
