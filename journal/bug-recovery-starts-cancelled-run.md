@@ -8,6 +8,6 @@
 learnt the committed runs and has failed the open ones. Failing them as the id changes was rejected: one of them may have been committed.
 So that no id changes without an operator, a member that receives the new id in a snapshot no longer counts itself as forced.
 
-**Left.** If every folder is rolled back at once and the warehouse has nothing newer, nobody can tell.
+If every folder is rolled back at once, no recovery is forced. [The warehouse's record of the cancellation](bug-recovery-publishes-cancelled-run.md) tells then.
 
 **Test.** `CustodyTest.openRunDoesNotGoOnAfterARecoveryThatMayHaveLostItsEnd`.

@@ -24,12 +24,16 @@ publication. A third folder beside the two needs a permission that installations
 An attempt starts, and its leader and its worker die. All that is left is the same as if it had never started. Only a log entry before each attempt
 would tell the two apart, where a whole run now takes three. `AcrossLeadersTest`, which also has [the commit past a deadline](bug-commit-long-after-deadline.md).
 
+## An old ledger that cannot see its warehouse shows what it has
+
+With every coordinator's folder rolled back and the warehouse away, the coordinators see exactly what current ones would see. Showing no runs then would
+blind the operator in each outage of the store. `OldLedgerTest`.
+
 ## A recovery from a former leader's log publishes a cancelled run
 
-A leader appends a commit and is cut off. Its successor never gets the entry, and cancels the run. Then the majority's disks are lost. The log that is left, and the warehouse,
-are the same as if the commit had reached the majority and its client had been told so. Failing such a run would break that word instead, and leave a gap. If the
-successor has published anything, the recovery sees that and refuses. A logbook entry for each term would settle the rest, at the price that a new leader is
-not in step until the warehouse takes writes. `FormerLeadersLogTest`.
+Only if the warehouse took no writes from the cancellation until the majority's disks were lost; [otherwise it has a record](bug-recovery-publishes-cancelled-run.md).
+The log that is left, and the warehouse, are then the same as if the commit had reached the majority and its client had been told so. Failing
+the run would break that word instead. A cancellation that waited for the warehouse would not work when it is most needed, and nor would a deadline. `FormerLeadersLogTest`.
 
 A kill just after a forced recovery has given the ledger its new id was suspected too. Once that entry is applied, the next leader asks for the recovery again,
 which `CustodyTest.openRunDoesNotGoOnAfterARecoveryThatMayHaveLostItsEnd` shows. The milliseconds in which it is logged and not known to be committed were only read, and not tried.

@@ -73,7 +73,7 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(String.format(
                     Locale.ROOT, "  %-16s %-22s %s", node.id(), Objects.requireNonNullElse(node.address(), ""), state));
         }
-        if (!view.majority()) {
+        if (view.error() != null) {
             lines.add("Runs and series are unknown: " + view.error());
             return Shown.eachOnALine(lines);
         }

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * What `status` shows: each coordinator as it describes itself, and the rest as the leader does.
  *
- * @param error why there is no majority; runs and series are then empty
+ * @param error why runs and series are unknown, such as for want of a majority; they are then empty
  */
 public record ClusterView(
         boolean majority,
@@ -86,7 +86,7 @@ public record ClusterView(
                         nodes.add(node(worker, "worker", worker.path("alive").asBoolean())));
         return new ClusterView(
                 error == null,
-                error,
+                status.path("error").asString(error),
                 nodes,
                 status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
                 status.has("refusals") ? status.get("refusals") : ApiJson.MAPPER.createArrayNode(),

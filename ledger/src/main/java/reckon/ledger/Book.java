@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
@@ -281,6 +282,13 @@ final class Book implements LedgerView {
     @Override
     public List<Run> runs() {
         return List.copyOf(runsById.values());
+    }
+
+    @Override
+    public List<Run> failed() {
+        return Stream.concat(superseded.values().stream(), runsById.values().stream())
+                .filter(run -> run.state() == Run.State.FAILED)
+                .toList();
     }
 
     @Override

@@ -40,6 +40,9 @@ public interface LedgerView {
     /** The latest run of every key, oldest first. */
     List<Run> runs();
 
+    /** The failed ones that {@link #runEver} finds. */
+    List<Run> failed();
+
     /** The queued and running runs, oldest first. */
     List<Run> undecided();
 

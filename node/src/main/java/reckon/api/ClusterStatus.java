@@ -5,14 +5,19 @@ import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster as its leader sees it, confirmed by a majority. */
+/**
+ * The cluster as its leader sees it, confirmed by a majority.
+ *
+ * @param error why runs and series are unknown; they are then empty
+ */
 public record ClusterStatus(
         List<Coordinator> coordinators,
         List<Worker> workers,
         List<RunStatus> runs,
         List<Refusal> refusals,
         SortedMap<String, Long> series,
-        Warehouse warehouse) {
+        Warehouse warehouse,
+        @Nullable String error) {
     /**
      * @param id null until the ledger has taken the warehouse over
      * @param problem why nothing can be published

@@ -95,8 +95,13 @@ record CoordinatorApi(
 
     private ClusterStatus status(Leadership leader) {
         record Read(List<Run> runs, List<Refusal> refusals, SortedMap<String, Long> series) {}
-        List<Ticket> underWay = leader.admission().underWay();
-        Read read = services.majority().readFresh(view -> new Read(view.runs(), view.refusals(), view.series()));
+        Optional<String> outdated = leader.publisher().whyOutdated();
+        List<Ticket> underWay =
+                outdated.isPresent() ? List.of() : leader.admission().underWay();
+        Read read = services.majority()
+                .readFresh(view -> outdated.isPresent()
+                        ? new Read(List.of(), view.refusals(), new TreeMap<>())
+                        : new Read(view.runs(), view.refusals(), view.series()));
         RecordedNumbers recorded =
                 leader.publisher().awaitNumbers(read.runs(), read.series().keySet());
         return new ClusterStatus(
@@ -116,16 +121,17 @@ record CoordinatorApi(
                                 refusal.error()))
                         .toList(),
                 recorded.shown(read.series(), read.runs()),
-                warehouse(leader.publisher()));
+                warehouse(outdated.or(leader.publisher()::problem)),
+                outdated.map(_ -> "the ledger is behind its warehouse").orElse(null));
     }
 
-    private ClusterStatus.Warehouse warehouse(Publisher publisher) {
+    private ClusterStatus.Warehouse warehouse(Optional<String> problem) {
         Optional<WarehouseMark> mark = services.majority().read(LedgerView::warehouse);
         return new ClusterStatus.Warehouse(
                 services.warehouseAddress(),
                 mark.map(WarehouseMark::warehouseId).orElse(null),
                 mark.map(WarehouseMark::epoch).orElse(0L),
-                publisher.problem().orElse(null));
+                problem.orElse(null));
     }
 
     /** One for each key. A submission that is being planned takes the place of its key's failed run. */
@@ -206,6 +212,7 @@ record CoordinatorApi(
     }
 
     private Optional<RunStatus> run(Leadership leader, Request request) {
+        leader.publisher().requireUpToDate();
         String id = request.query().get("id");
         Function<LedgerView, Optional<Run>> find = view -> id == null
                 ? view.run(request.argument())
@@ -214,7 +221,9 @@ record CoordinatorApi(
         if (id == null || services.majority().read(find).isEmpty()) {
             services.majority().apply(new Command.NoOp());
         }
-        return awaitEnd(leader, find, request.waitOr(Duration.ZERO)).map(leader.views()::status);
+        Optional<Run> run = awaitEnd(leader, find, request.waitOr(Duration.ZERO));
+        leader.publisher().requireUpToDate();
+        return run.map(leader.views()::status);
     }
 
     private Optional<Run> awaitEnd(Leadership leader, Function<LedgerView, Optional<Run>> find, Duration limit) {
@@ -257,6 +266,7 @@ record CoordinatorApi(
     }
 
     private Optional<RunStatus> cancel(Leadership leader, String key) {
+        leader.publisher().requireUpToDate();
         List<Ticket> waiting = leader.admission().cancel(key);
         Majority majority = services.majority();
         Optional<Run> run = Cancellation.of(
@@ -264,6 +274,7 @@ record CoordinatorApi(
                         key, waiting.stream().map(ticket -> ticket.id).toList()),
                 majority::apply,
                 () -> majority.read(view -> waiting.isEmpty() ? view.run(key) : view.unfailedRun(key)));
+        run.ifPresent(leader.publisher()::awaitRecordOf);
         return run.map(leader.views()::status)
                 .or(() -> waiting.stream().findFirst().map(ticket -> RunViews.cancelled(ticket.submission)));
     }

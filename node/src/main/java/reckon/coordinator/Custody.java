@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
@@ -19,6 +21,7 @@ import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Contents;
+import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
@@ -35,8 +38,12 @@ final class Custody {
         /** This machine's warehouse lacks what the ledger has written. Another coordinator's may have it. */
         record Unseen(String problem) implements Standing {}
 
-        /** The warehouse has what the ledger lacks, or belongs to another ledger. */
-        record Behind(String problem, Logbook.@Nullable Entry last) implements Standing {}
+        /**
+         * The warehouse has what the ledger lacks, or belongs to another ledger.
+         *
+         * @param isOutdated whether what the ledger knows of its own runs and series may no longer be true
+         */
+        record Behind(String problem, Logbook.@Nullable Entry last, boolean isOutdated) implements Standing {}
     }
 
     private final Services services;
@@ -47,6 +54,8 @@ final class Custody {
     private final long term;
     /** The files in this leader's entries since its last survey, by run id. */
     private final Map<String, List<OutputFile>> entered = new HashMap<>();
+
+    private final Set<String> recordedFailures = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable Standing standing;
     private volatile RecordedNumbers recorded = RecordedNumbers.NONE;
@@ -159,6 +168,8 @@ final class Custody {
             survey.logbook().entries().forEach(this::finishVoiding);
         }
         entered.clear();
+        recordedFailures.addAll(survey.failures());
+        recordedFailures.retainAll(survey.failures());
         Optional<Standing> objection = survey.objection();
         // Another ledger may have recorded the very numbers that this one has committed since.
         survey.logbook().entries().stream()
@@ -186,7 +197,8 @@ final class Custody {
             return new Standing.Behind(
                     "the warehouse belongs to another ledger; %s takes it over, and that one publishes nothing more"
                             .formatted(Survey.RECOVER),
-                    last);
+                    last,
+                    true);
         }
         requireWritable();
         Optional<Logbook.Entry> own = Optional.ofNullable(last)
@@ -202,6 +214,18 @@ final class Custody {
     private Standing endingAt(Logbook.Entry entry) {
         recorded = recorded.and(entry.series());
         return new Standing.InStep(entry);
+    }
+
+    /** A submission that was turned away has no digest, and no log has it open. Never blocks. */
+    boolean owesRecordOf(Run run) {
+        return run.state() == Run.State.FAILED && !run.digest().isEmpty() && !recordedFailures.contains(run.id());
+    }
+
+    void recordFailure(Run run) {
+        if (verify()) {
+            new Failures(warehouse.records()).add(run.id());
+            recordedFailures.add(run.id());
+        }
     }
 
     /** Returns how many runs the ledger has learnt. */

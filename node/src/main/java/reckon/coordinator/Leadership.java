@@ -14,6 +14,7 @@ record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admiss
                 services,
                 publisher,
                 new Retiring(services.majority(), services.warehouse(), publisher.custody()));
+        Chores.start("failures", services, publisher, new RecordingFailures(publisher.custody()));
         return new Leadership(
                 publisher,
                 scheduler,

@@ -43,6 +43,10 @@ final class Publisher implements AutoCloseable {
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
     private static final Duration LONGEST_READ = Duration.ofDays(1);
     private static final Duration LONGEST_ENTRY = Duration.ofSeconds(5);
+    private static final Duration LONGEST_FIRST_LOOK = Duration.ofSeconds(5);
+    /** A client gives a cancellation little more time than this. */
+    private static final Duration LONGEST_RECORD = Duration.ofMillis(800);
+
     private static final String NO_ANSWER = "the warehouse does not answer";
 
     private final Majority majority;
@@ -57,6 +61,7 @@ final class Publisher implements AutoCloseable {
     private final MissingRuns missingRuns;
     private final Custody custody;
     private final long term;
+    private final long sinceNanos = System.nanoTime();
     private volatile @Nullable LostFiles lostFiles;
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
@@ -100,6 +105,33 @@ final class Publisher implements AutoCloseable {
                     ReckonException.Kind.DATA,
                     "the ledger is not known to be current: " + problem().orElse(NO_ANSWER));
         }
+    }
+
+    /** Why nothing may be told of runs and series. Blocks for a moment at the start of a term. */
+    Optional<String> whyOutdated() {
+        var _ = changes.await(
+                LONGEST_FIRST_LOOK.minusNanos(System.nanoTime() - sinceNanos),
+                () -> custody.standing().isPresent() || trouble != null || isClosed());
+        if (isClosed()) {
+            throw majority.notLeader();
+        }
+        return custody.standing().orElse(null) instanceof Custody.Standing.Behind behind && behind.isOutdated()
+                ? Optional.of(behind.problem())
+                : Optional.empty();
+    }
+
+    /** Its client asks again, as without a majority, since what became of a run is unknown until the recovery. */
+    void requireUpToDate() {
+        whyOutdated().ifPresent(problem -> {
+            throw new NotLeaderException("the ledger is not current: " + problem, null);
+        });
+    }
+
+    /** Blocks for a moment at most, since a run can be cancelled while the warehouse is away. */
+    void awaitRecordOf(Run cancelled) {
+        var _ = changes.await(
+                LONGEST_RECORD,
+                () -> !custody.owesRecordOf(cancelled) || problem().isPresent() || isClosed());
     }
 
     /** As {@link #requireInStep()}, but what lies in the key's own place is named first. */

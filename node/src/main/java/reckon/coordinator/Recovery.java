@@ -55,6 +55,7 @@ final class Recovery {
      */
     int perform(Survey survey, boolean acceptLoss) {
         refuseWrongWarehouse(survey, acceptLoss);
+        refuseFalseCommit(survey);
         Logbook.Reading before;
         Optional<Logbook.Entry> taken;
         do {
@@ -77,7 +78,7 @@ final class Recovery {
                         .thenComparing(Receipt::retention))
                 .gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND))
                 .forEach(receipts -> majority.require(new Command.CatchUp(receipts)));
-        if (survey.wasForced()) {
+        if (survey.wasForced() || survey.revived().isPresent()) {
             // One may have been cancelled, or have failed, in an entry that is lost.
             majority.read(LedgerView::undecided)
                     .forEach(run -> majority.apply(new Command.Fail(
@@ -103,6 +104,17 @@ final class Recovery {
             }
         }
         return last;
+    }
+
+    /** A commit that never reached a majority has moved this ledger's series, which cannot move back. */
+    private static void refuseFalseCommit(Survey survey) {
+        survey.revived().filter(run -> run.state().isCommitted()).ifPresent(run -> {
+            throw refusal(
+                    ("This ledger is that of a leader which was cut off as it committed run '%s', and that run has"
+                                    + " failed or was cancelled since. Stop all coordinators, start them with empty"
+                                    + " folders, and run %s again. That loses no published run.")
+                            .formatted(run.key(), Survey.RECOVER));
+        });
     }
 
     private void refuseWrongWarehouse(Survey survey, boolean acceptLoss) {

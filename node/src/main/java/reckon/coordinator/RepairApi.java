@@ -57,6 +57,7 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
     }
 
     private Optional<RunStatus> makeVoid(Leadership leader, String key) {
+        leader.publisher().requireUpToDate();
         while (true) {
             Optional<Run> run = services.majority().readFresh(view -> view.run(key));
             if (run.isEmpty() || run.get().state() == Run.State.VOID) {

@@ -3,6 +3,7 @@ package reckon.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Contents;
+import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
 
 /**
@@ -22,6 +24,8 @@ import reckon.warehouse.Logbook;
  * @param known the ledger's latest entry before the look
  * @param runs the ledger's before the look
  * @param missing the keys of the published ones that were not found, oldest first
+ * @param failures the ids of the runs whose failure the warehouse has recorded
+ * @param revived one of those that the ledger has open, or has committed without an entry
  */
 record Survey(
         Services services,
@@ -29,7 +33,9 @@ record Survey(
         List<Run> runs,
         Logbook.Reading logbook,
         Contents contents,
-        List<String> missing) {
+        List<String> missing,
+        Set<String> failures,
+        Optional<Run> revived) {
     static final String RECOVER = "`reckon coordinator recover`";
     static final String ACCEPT_LOSS = "`reckon coordinator recover --accept-loss`";
     private static final String WAY_ON = ". Mount or restore the right one. If it is lost for good, run " + ACCEPT_LOSS;
@@ -40,14 +46,44 @@ record Survey(
         List<Run> runs = services.majority().read(LedgerView::runs);
         Logbook.Reading logbook = new Logbook(services.warehouse()).read(known);
         Contents contents = services.warehouse().contents();
+        Set<String> failures = new Failures(services.warehouse().records()).runIds();
         return new Survey(
-                services, known, runs, logbook, contents, missing.compare(runs, contents, services.warehouse()));
+                services,
+                known,
+                runs,
+                logbook,
+                contents,
+                missing.compare(runs, contents, services.warehouse()),
+                failures,
+                revivedAmong(failures, services));
+    }
+
+    /** An entry outweighs a failure, which a ledger can record in the moment in which a recovery fences it out. */
+    private static Optional<Run> revivedAmong(Set<String> failures, Services services) {
+        return services.majority().read(LedgerView::runs).stream()
+                .filter(run -> failures.contains(run.id()))
+                .filter(run -> run.state().isUndecided()
+                        || (run.state() == Run.State.COMMITTED
+                                && new Logbook(services.warehouse())
+                                        .read(null).receipts().stream()
+                                                .noneMatch(receipt ->
+                                                        receipt.runId().equals(run.id()))))
+                .findFirst();
     }
 
     /** Empty if the two are in step, or the warehouse is free to be taken. */
     Optional<Standing> objection() {
         return unseen().<Standing>map(Standing.Unseen::new)
-                .or(() -> behind().map(problem -> new Standing.Behind(problem, logbook.last())));
+                .or(() -> behind(contents)
+                        .or(() -> Optional.of("the ledger was forced to go on, and may have lost entries; " + RECOVER
+                                        + " finishes that")
+                                .filter(_ -> wasForced()))
+                        .map(problem -> new Standing.Behind(problem, logbook.last(), isOutdated())));
+    }
+
+    /** Whether the warehouse shows that the ledger has missed something. A run alone may have been copied there by mistake. */
+    private boolean isOutdated() {
+        return known == null || behind(new Contents(List.of(), List.of())).isPresent();
     }
 
     private Optional<String> unseen() {
@@ -98,7 +134,7 @@ record Survey(
                 || logbook.entries().stream().anyMatch(entry -> entry.mark().equals(known));
     }
 
-    private Optional<String> behind() {
+    private Optional<String> behind(Contents found) {
         Logbook.Entry last = logbook.last();
         if (last != null && known != null && !last.mark().warehouseId().equals(known.warehouseId())) {
             return Optional.of("another cluster's warehouse, or its backup, has taken the place of this one's; "
@@ -111,10 +147,10 @@ record Survey(
                     .formatted(last.mark().epoch(), known.epoch(), RECOVER));
         }
         return services.majority()
-                .read(view -> newsIn(contents, logbook.receipts(), logbook.series(), view))
-                .or(() -> Optional.of("the ledger was forced to go on, and may have lost entries; " + RECOVER
-                                + " finishes that")
-                        .filter(_ -> wasForced()));
+                .read(view -> newsIn(found, logbook.receipts(), logbook.series(), view))
+                .or(() -> revived.map(run ->
+                        "the warehouse has recorded that run '%s' failed or was cancelled, which this ledger does not know; %s catches the ledger up"
+                                .formatted(run.key(), RECOVER)));
     }
 
     /** A forced recovery gives the ledger a new id, which it has not written into the logbook before it has caught up. */

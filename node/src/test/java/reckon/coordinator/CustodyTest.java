@@ -177,6 +177,28 @@ class CustodyTest {
     }
 
     @Test
+    void runThatWasCancelledDoesNotGoOnInAnOlderLedger() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            keeper.admit("unwanted");
+        }
+        copy(root.resolve("ledger"), root.resolve("backup"));
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
+            keeper.majority.require(new Command.Cancel("unwanted"));
+            RecordingFailures chore = new RecordingFailures(keeper.custody);
+            keeper.majority.read(chore::due).forEach(chore::perform);
+            assertThat(keeper.majority.read(chore::due)).isEmpty();
+            assertThat(keeper.custody.audit()).isPresent();
+        }
+        try (Keeper old = Keeper.resuming(root.resolve("backup"), warehouse)) {
+            assertThat(old.problem()).contains("'unwanted'", "coordinator recover");
+            old.custody.recover(false);
+            assertThat(old.run("unwanted").state()).isEqualTo(Run.State.FAILED);
+            assertThat(old.bill("unwanted")).isEqualTo(3);
+        }
+    }
+
+    @Test
     void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
         Keeper deposed = founding("ledger");
         assertThat(deposed.problem()).isEmpty();

@@ -1,6 +1,7 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,45 +26,85 @@ class FormerLeadersLogTest {
 
     @Test
     void aRunThatTheLostMajorityCancelledIsNotPublished() throws IOException {
-        Path warehouse = folder.resolve("warehouse");
-        Path disk = folder.resolve("nodes/c1");
-        try (Outpost cluster = Outpost.on(folder, warehouse)) {
-            cluster.bill("monday", "INV");
-            cluster.submit("endless", ENDLESS, Map.of());
-            cluster.submit("night", "INV");
-            String id = cluster.status().path("warehouse").path("id").asString();
-            cluster.coordinator.kill();
-            FileUtils.copyDirectory(disk.toFile(), folder.resolve("successor").toFile());
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            commitAndCancel(cluster, true);
+            assertThatThrownBy(() -> cluster.client().post("/v1/coordinators/catch-up", Map.of()))
+                    .hasMessageContainingAll("'night'", "empty folders");
 
-            cluster.coordinator.start();
-            // This waits until the leader has read the logbook.
-            cluster.submit("night", "INV");
-            // A link to nothing keeps the commit out of the logbook.
-            Path entry = Files.createSymbolicLink(
-                    warehouse.resolve(".reckon/log-" + id + "-0000000003.json"), folder.resolve("nothing"));
-            cluster.client().post("/v1/runs/endless/cancel", Map.of());
-            cluster.awaitRun("night", "state", "committed");
             cluster.coordinator.kill();
-            Files.delete(entry);
-
-            Files.move(disk, folder.resolve("former"));
-            Files.move(folder.resolve("successor"), disk);
+            Files.move(disk(), folder.resolve("given-up"));
             cluster.coordinator.start();
-            assertThat(cluster.client()
-                            .post("/v1/runs/night/cancel", Map.of())
-                            .path("state")
-                            .asString())
-                    .isEqualTo("failed");
-            cluster.coordinator.kill();
+            Wait.until(
+                    "it is recovered",
+                    () -> cluster.call("coordinator", "recover").exitCode() == 0);
+            assertThat(cluster.bill("next", "INV")).isEqualTo(3);
+            assertThat(warehouse().resolve("night")).doesNotExist();
+        }
+    }
 
-            Files.move(disk, folder.resolve("lost"));
-            Files.move(folder.resolve("former"), disk);
-            cluster.coordinator.start();
+    @Test
+    void norIsOneThatItCancelledWhileTheWarehouseTookNoWrites() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            commitAndCancel(cluster, false);
             cluster.client().post("/v1/coordinators/catch-up", Map.of());
             String state = cluster.awaitEnd("night").path("state").asString();
             ExpectedToFail.because(
-                    "a recovery from a former leader's log publishes a run that the lost majority had cancelled",
+                    "nothing is left that knows of the cancellation",
                     () -> assertThat(state).isNotEqualTo("published"));
         }
+    }
+
+    /** Leaves the former leader running. */
+    private void commitAndCancel(Outpost cluster, boolean takesWrites) throws IOException {
+        cluster.bill("monday", "INV");
+        cluster.submit("endless", ENDLESS, Map.of());
+        String night = cluster.submit("night", "INV").path("run_id").asString();
+        String id = cluster.status().path("warehouse").path("id").asString();
+        cluster.coordinator.kill();
+        FileUtils.copyDirectory(disk().toFile(), folder.resolve("successor").toFile());
+
+        cluster.coordinator.start();
+        // This waits until the leader has read the logbook.
+        cluster.submit("night", "INV");
+        Path entry = block("log-" + id + "-0000000003.json");
+        String endless = cluster.client()
+                .post("/v1/runs/endless/cancel", Map.of())
+                .path("run_id")
+                .asString();
+        cluster.awaitRun("night", "state", "committed");
+        cluster.coordinator.kill();
+        Files.delete(entry);
+        // A real successor would know of that cancellation.
+        Files.deleteIfExists(warehouse().resolve(".reckon/failed-" + endless));
+
+        Files.move(disk(), folder.resolve("former"));
+        Files.move(folder.resolve("successor"), disk());
+        cluster.coordinator.start();
+        cluster.submit("night", "INV");
+        Path blocked = block(takesWrites ? "unused" : "failed-" + night);
+        assertThat(cluster.client()
+                        .post("/v1/runs/night/cancel", Map.of())
+                        .path("state")
+                        .asString())
+                .isEqualTo("failed");
+        cluster.coordinator.kill();
+        Files.delete(blocked);
+
+        Files.move(disk(), folder.resolve("lost"));
+        Files.move(folder.resolve("former"), disk());
+        cluster.coordinator.start();
+    }
+
+    /** A link to nothing keeps a record out of the warehouse. */
+    private Path block(String record) throws IOException {
+        return Files.createSymbolicLink(warehouse().resolve(".reckon/" + record), folder.resolve("nothing"));
+    }
+
+    private Path warehouse() {
+        return folder.resolve("warehouse");
+    }
+
+    private Path disk() {
+        return folder.resolve("nodes/c1");
     }
 }

@@ -58,6 +58,7 @@ final class HistoryCheck {
         check.outputNamesWholeRunsForGood();
         check.retiredRunsAreGone();
         check.statusNeverGoesBack();
+        check.publishedStaysPublished();
         check.outcomesAreFinal();
         check.numbersFollowEachOther();
         check.aMinorityDecidesNothing();
@@ -279,6 +280,29 @@ final class HistoryCheck {
                             status.span());
                 }
             }
+        }
+    }
+
+    /**
+     * No leader calls it committed again, or withholds its numbers. It may withhold those of a run that is only committed,
+     * while it cannot read the logbook.
+     */
+    private void publishedStaysPublished() {
+        Map<String, Knowledge> firstPublished = new TreeMap<>();
+        reports.stream()
+                .filter(report -> report.run().state().equals("published") && !isBeforeARecovery(report.span()))
+                .forEach(report -> firstPublished.merge(
+                        report.run().key(),
+                        new Knowledge(report.span(), report.run().key(), true),
+                        HistoryCheck::earlier));
+        for (Event.Status status : statuses) {
+            Set<String> published = knownBefore(firstPublished, status.span()).collect(Collectors.toSet());
+            status.runs().stream()
+                    .filter(run -> published.contains(run.key()) && !run.state().equals("published"))
+                    .forEach(run -> broke(
+                            Violation.Promise.NEVER_CHANGES_OR_REPEATS,
+                            run.key() + " was published, and is " + run.state() + " again",
+                            status.span()));
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,11 @@ final class Outpost implements AutoCloseable {
     }
 
     Client client() {
-        return new Client(List.of(Address.parse(address)), credentials, Wait.LIMIT);
+        return client(Wait.LIMIT);
+    }
+
+    Client client(Duration patience) {
+        return new Client(List.of(Address.parse(address)), credentials, patience);
     }
 
     Reckon.Result call(Object... arguments) {

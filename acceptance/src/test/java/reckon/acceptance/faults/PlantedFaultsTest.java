@@ -99,6 +99,18 @@ class PlantedFaultsTest {
                 .anyMatch(violation -> violation.detail().contains("do not end where their runs do"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {Event.Run.WITHHELD, "committed"})
+    void aPublishedRunThatIsTakenBack(String state) {
+        Event.Status last = History.only(Event.Status.class, sound).getLast();
+        List<Event.Run> runs = last.runs().stream()
+                .map(run ->
+                        run.key().equals("draws") ? new Event.Run(run.key(), run.id(), state, run.series(), "") : run)
+                .toList();
+        assertThat(HistoryCheck.of(with(new Event.Status(last.span(), "c1", runs, last.series()))))
+                .anyMatch(violation -> violation.detail().contains("draws was published, and is " + state));
+    }
+
     @Test
     void aLostRow(@TempDir Path copy) throws IOException {
         assertThat(withRows(copy, "second", "copies", "FROM sound WHERE id <> 5"))

@@ -1,0 +1,84 @@
+package reckon.acceptance.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.known.ExpectedToFail;
+import reckon.client.Client;
+import reckon.client.NoMajorityException;
+import tools.jackson.databind.JsonNode;
+
+/** What clients are told between the loss of every coordinator's disk and the recovery. */
+@Execution(ExecutionMode.CONCURRENT)
+class OldLedgerTest {
+    private static final String ENDLESS =
+            "CREATE TABLE t AS SELECT next_number('OTHER', 1) AS no, max(hash(range)) FROM range(1000000000000000);";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void aLedgerThatIsBehindItsWarehouseTellsNothingOfRunsAndSeries() throws IOException {
+        Path warehouse = folder.resolve("warehouse");
+        Path disk = folder.resolve("nodes/c1");
+        try (Outpost cluster = Outpost.on(folder, warehouse)) {
+            cluster.bill("monday", "INV");
+            cluster.submit("endless", ENDLESS, Map.of());
+            cluster.submit("night", "INV");
+            cluster.coordinator.kill();
+            FileUtils.copyDirectory(disk.toFile(), folder.resolve("backup").toFile());
+            cluster.coordinator.start();
+            cluster.client().post("/v1/runs/endless/cancel", Map.of());
+            assertThat(Outpost.firstOf(cluster.awaitEnd("night"), "INV")).isEqualTo(3);
+            cluster.coordinator.kill();
+            Files.move(disk, folder.resolve("lost"));
+            Files.move(folder.resolve("backup"), disk);
+            cluster.coordinator.start();
+
+            JsonNode old = cluster.status();
+            assertThat(old.path("runs")).isEmpty();
+            assertThat(old.path("series")).isEmpty();
+            assertThat(old.path("warehouse").path("problem").asString()).contains("coordinator recover");
+            assertThat(old.path("error").asString()).contains("behind");
+            Client hasty = cluster.client(Duration.ZERO);
+            Wait.until("it answers in time", () -> refusalOf(hasty).contains("coordinator recover"));
+            assertThatThrownBy(() -> hasty.post("/v1/runs/night/cancel", Map.of()))
+                    .isInstanceOf(NoMajorityException.class);
+
+            Files.move(warehouse, folder.resolve("away"));
+            JsonNode blind = cluster.awaitStatus(
+                    "the warehouse is missed",
+                    status -> status.path("warehouse")
+                            .path("problem")
+                            .asString("")
+                            .contains("not mounted"));
+            ExpectedToFail.because(
+                    "without its warehouse a ledger cannot tell that it is old",
+                    () -> assertThat(blind.path("series").path("INV").asLong(4)).isEqualTo(4));
+            Files.move(folder.resolve("away"), warehouse);
+
+            cluster.client().post("/v1/coordinators/catch-up", Map.of());
+            assertThat(Outpost.firstOf(cluster.awaitEnd("night"), "INV")).isEqualTo(3);
+            assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(4);
+        }
+    }
+
+    private static String refusalOf(Client client) {
+        try {
+            throw new AssertionError("It answered " + client.get("/v1/runs/night"));
+        } catch (NoMajorityException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+}
