@@ -1,5 +1,6 @@
 package reckon.output;
 
+import reckon.parquet.NativeCodecs;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
@@ -11,6 +12,10 @@ import reckon.columns.ByteOutput;
 final class ChunkPages {
     private static final int DATA_PAGE = 0;
     private static final int DICTIONARY_PAGE = 2;
+
+    static {
+        NativeCodecs.load();
+    }
 
     /** The contents, before they are compressed. */
     final ByteOutput words = new ByteOutput();

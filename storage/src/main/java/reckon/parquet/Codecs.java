@@ -18,6 +18,10 @@ final class Codecs {
     private static final int ZSTD = 6;
     private static final int LZ4_RAW = 7;
 
+    static {
+        NativeCodecs.load();
+    }
+
     private Codecs() {}
 
     static boolean supports(int codec) {

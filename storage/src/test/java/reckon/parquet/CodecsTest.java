@@ -1,5 +1,10 @@
 package reckon.parquet;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,5 +19,18 @@ class CodecsTest {
         byte[] plain = new byte[4];
         Codecs.decompress(5, new ByteCursor(stored, 0, stored.length), plain, 0, 4, false);
         assertThat(new String(plain, US_ASCII)).isEqualTo("abcd");
+    }
+
+    /** The library would delete them at an orderly exit only. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void loadedCodecsLeaveNoFileForAKillToStrand() throws IOException {
+        byte[] stored = HexFormat.of().parseHex("28b52ffd200109000061");
+        Codecs.decompress(6, new ByteCursor(stored, 0, stored.length), new byte[1], 0, 1, false);
+        hadoopsLz4HasRunsOfBlocks();
+        assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                .filteredOn(line -> line.matches(".*/(zstd|lz4)\\d+\\.tmp.*"))
+                .isNotEmpty()
+                .allMatch(line -> line.endsWith("(deleted)"));
     }
 }
