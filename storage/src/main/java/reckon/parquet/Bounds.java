@@ -9,7 +9,8 @@ import reckon.plan.Type;
 /**
  * The least and greatest value that a footer gives for a chunk, read when they are asked for. Only types that all writers
  * order alike are trusted: not floats, whose NaNs are left out, nor unsigned integers, INT96 or decimals stored as bytes.
- * Nor are the older fields {@code min} and {@code max}, which ordered text by signed bytes.
+ * Nor are the older fields {@code min} and {@code max}, which ordered text by signed bytes. No checksum covers a
+ * footer, so where those repeat the bounds, the two must agree.
  */
 public final class Bounds {
     static final Bounds NONE = new Bounds(new byte[1], 0);
@@ -29,14 +30,18 @@ public final class Bounds {
         thrift.take(position);
         byte[] least = null;
         byte[] greatest = null;
+        byte[] oldLeast = null;
+        byte[] oldGreatest = null;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
+                case 1 -> oldGreatest = thrift.binary();
+                case 2 -> oldLeast = thrift.binary();
                 case 5 -> greatest = thrift.binary();
                 case 6 -> least = thrift.binary();
                 default -> thrift.skip();
             }
         }
-        if (least == null || greatest == null) {
+        if (least == null || greatest == null || (oldLeast != null && !Arrays.equals(oldLeast, least)) || (oldGreatest != null && !Arrays.equals(oldGreatest, greatest))) {
             return Optional.empty();
         }
         return column.type().equals(Type.VARCHAR) ? texts(least, greatest) : numbers(column, least, greatest);

@@ -74,6 +74,7 @@ final class SchemaParser {
     private int children;
     private int converted = ABSENT;
     private int scale;
+    private boolean hasScale;
     private int precision;
     private int logical = ABSENT;
     private boolean utc;
@@ -157,7 +158,10 @@ final class SchemaParser {
                 case 4 -> name = thrift.string();
                 case 5 -> children = thrift.integer();
                 case 6 -> converted = thrift.integer();
-                case 7 -> scale = thrift.integer();
+                case 7 -> {
+ scale = thrift.integer();
+ hasScale = true;
+ }
                 case 8 -> precision = thrift.integer();
                 case 10 -> readLogicalType(thrift);
                 default -> thrift.skip();
@@ -177,6 +181,7 @@ final class SchemaParser {
     }
 
     private void readDecimal(Thrift thrift) {
+        int oldScale = hasScale && converted == DECIMAL ? scale : ABSENT;
         converted = DECIMAL;
         for (int id = thrift.field(0); id != 0; id = thrift.field(id)) {
             switch (id) {
@@ -184,6 +189,10 @@ final class SchemaParser {
                 case 2 -> precision = thrift.integer();
                 default -> thrift.skip();
             }
+        }
+        // No checksum covers a footer, and one bit here would multiply every amount.
+        if (oldScale != ABSENT && oldScale != scale) {
+            throw new MalformedParquetException("its footer gives the column " + name + " both the scale " + oldScale + " and " + scale);
         }
     }
 

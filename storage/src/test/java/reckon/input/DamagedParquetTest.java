@@ -1,5 +1,8 @@
 package reckon.input;
 
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -61,6 +64,16 @@ class DamagedParquetTest extends InputFixture {
                     "a.parquet",
                     "joined end to end");
         }
+    }
+
+    @Test
+    void aFlippedBitInOneOfADecimalsTwoScalesIsRefused() throws Exception {
+        Path file = input.copy("SELECT 12.50::DECIMAL(9,2) AS amount", "a.parquet");
+        String bytes = Files.readString(file, ISO_8859_1);
+        String scaleAndPrecision = new String(new char[] {0x15, 2 << 1, 0x15, 9 << 1});
+        int at = bytes.lastIndexOf(scaleAndPrecision) + 1;
+        Files.writeString(file, bytes.substring(0, at) + (char) (3 << 1) + bytes.substring(at + 1), ISO_8859_1);
+        assertFails(ReckonException.Kind.DATA, () -> input.scan(input.pin("a.parquet")), "a.parquet", "amount", "scale");
     }
 
     /** A sample's, or those of a file with so many rows. */

@@ -1,5 +1,9 @@
 package reckon.input;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -72,6 +76,25 @@ class SkippingTest extends InputFixture {
         input.copy("FROM range(5)", "t/value=2/a.parquet");
         Source source = input.pin("t/*/*.parquet");
         assertThat(testedRows(source, compare(source, Comparison.EQUAL, "2"))).isEqualTo(5);
+    }
+
+    /** The footer has the greatest value twice, and one of them loses a bit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsThatTheFooterContradictsRuleNothingOut(boolean text) throws Exception {
+        Path file = input.copy(
+                "SELECT %s AS value FROM range(4) t(i)".formatted(text ? "'zzz' || i" : 0x41424330 + " + i"), "a.parquet");
+        String bytes = Files.readString(file, ISO_8859_1);
+        int at = bytes.lastIndexOf(text ? "zzz3" : "3CBA") + (text ? 3 : 0);
+        Files.writeString(file, bytes.substring(0, at) + "2" + bytes.substring(at + 1), ISO_8859_1);
+        Source source = input.pin("a.parquet");
+        Expr last = compare(source, Comparison.EQUAL, text ? "zzz3" : Integer.toString(0x41424333));
+        assertThat(input.scan(
+                        source,
+                        Input.pieces(source),
+                        Input.columns(source),
+                        List.of(RowFilters.compile(last).orElseThrow())))
+                .hasSize(1);
     }
 
     private Source write(String value) throws Exception {
