@@ -19,6 +19,7 @@ final class FolderFile implements OpenFile {
 
     private final Path path;
     private final Store.Entry entry;
+    private final HeldFile held;
     private final FileChannel channel;
     private final long modifiedMillis;
 
@@ -27,13 +28,21 @@ final class FolderFile implements OpenFile {
     FolderFile(Path path, Store.Entry entry) throws IOException {
         this.path = path;
         this.entry = entry;
-        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        modifiedMillis = attributes.lastModifiedTime().toMillis();
-        if (attributes.size() != entry.bytes()) {
-            throw new Failures.Changed("it has " + attributes.size() + " bytes instead of " + entry.bytes());
+        held = new HeldFile(path);
+        try {
+            if (entry.place() != null) {
+                held.requireNoLinks();
+            }
+            BasicFileAttributes attributes = Files.readAttributes(held.path(), BasicFileAttributes.class);
+            modifiedMillis = attributes.lastModifiedTime().toMillis();
+            if (attributes.size() != entry.bytes()) {
+                throw new Failures.Changed("it has " + attributes.size() + " bytes instead of " + entry.bytes());
+            }
+            channel = FileChannel.open(held.path());
+        } catch (IOException | RuntimeException e) {
+            held.close();
+            throw e;
         }
-
-        channel = entry.place() == null ? FileChannel.open(path) : WithoutLinks.open(path);
     }
 
     @Override
@@ -69,20 +78,20 @@ final class FolderFile implements OpenFile {
     @Override
     public void bypassCache() {
         if (entry.bytes() >= MIN_READ_AHEAD_BYTES) {
-            direct = DirectReads.open(path).orElse(null);
+            direct = DirectReads.open(held.path()).orElse(null);
         }
     }
 
     @Override
     public void expect(List<ByteRange> ranges) {
         if (entry.bytes() >= MIN_READ_AHEAD_BYTES) {
-            ReadAhead.request(path, direct == null ? ranges : direct.expect(ranges));
+            ReadAhead.request(held.path(), direct == null ? ranges : direct.expect(ranges));
         }
     }
 
     @Override
     public Path localPath(List<ByteRange> ranges) {
-        return path;
+        return held.pathForDuckDb();
     }
 
     @Override
@@ -109,8 +118,7 @@ final class FolderFile implements OpenFile {
 
     @Override
     public void close() {
-
-        try (channel) {
+        try (held; channel) {
             if (direct != null) {
                 direct.close();
             }

@@ -1,5 +1,6 @@
 package reckon.input;
 
+import reckon.input.parquet.LocalCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,12 @@ final class HashedFile implements OpenFile {
     /** Makes the hash cover that range. */
     void readRest(long start, long end) {
         hash.complete(file, start, end);
+    }
+
+    /** Reads all of it. */
+    int checksum() {
+        readRest(0, size());
+        return hash.result(entry.path(), stamp).crc();
     }
 
     FileRead soFar() {
@@ -65,7 +72,7 @@ final class HashedFile implements OpenFile {
     @Override
     public Path localPath(List<ByteRange> ranges) {
         Path local = file.localPath(ranges);
-        try (OpenFile copy = new FolderFile(local, new Store.Entry(entry.path(), Files.size(local), 0, ""))) {
+        try (LocalCopy copy = new LocalCopy(local, Files.size(local))) {
             ranges.forEach(range -> hash.read(copy, range.start(), Math.min(range.end(), copy.size())));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

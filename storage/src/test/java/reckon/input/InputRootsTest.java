@@ -1,5 +1,9 @@
 package reckon.input;
 
+import reckon.plan.Source;
+import reckon.columns.Queries;
+import reckon.columns.BatchStream;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -128,6 +132,33 @@ class InputRootsTest {
                             .toString())
                     .doesNotContain("secret")
                     .contains("has changed");
+        }
+    }
+
+    /** The link stands only while DuckDB reads, so no later look shows it. */
+    @ParameterizedTest
+    @CsvSource({"in/a.parquet, worker/a.parquet", "in, worker"})
+    @EnabledOnOs(OS.LINUX)
+    void duckDbReadsTheFileThatWasChecked(String swapped, String target) throws Exception {
+        try (Input input = new Input(folder)) {
+            input.copy("SELECT ['secret'] AS list", "worker/a.parquet");
+            input.copy("SELECT ['public'] AS list", "in/a.parquet");
+            Source source = input.pin("in/a.parquet");
+            Queries racing = (sql, types) -> {
+                try {
+                    Files.move(folder.resolve(swapped), folder.resolve("moved"));
+                    Files.createSymbolicLink(folder.resolve(swapped), folder.resolve(target));
+                    BatchStream rows = input.queries.query(sql, types);
+                    Files.delete(folder.resolve(swapped));
+                    Files.move(folder.resolve("moved"), folder.resolve(swapped));
+                    return rows;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            };
+            assertThat(Input.rows(Scanner.open(
+                            folder.toString(), source, Input.pieces(source), Input.columns(source), List.of(), racing, true)))
+                    .containsExactly("[public]");
         }
     }
 }

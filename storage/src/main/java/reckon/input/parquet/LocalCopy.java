@@ -28,6 +28,7 @@ public final class LocalCopy implements RandomAccess, AutoCloseable {
         try {
             file.seek(offset);
             file.readFully(target.array(), target.arrayOffset() + target.position(), target.remaining());
+            target.position(target.limit());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
