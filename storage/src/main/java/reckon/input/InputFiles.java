@@ -121,7 +121,9 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 return Optional.of(file.path());
             }
             if (!versioned || !now.equals(file.fingerprint())) {
-                doubtful.add(new Wanted(file.path(), file.reads(), versioned ? file.fingerprint() : "", List.of()));
+                // Another bucket may be encrypted otherwise, and then its ETags are of another kind.
+                boolean tells = versioned && (!ETags.isOfParts(file.fingerprint()) || isInBucketOf(record.root()));
+                doubtful.add(new Wanted(file.path(), file.reads(), tells ? file.fingerprint() : "", List.of()));
             }
         }
         doubtful.removeIf(file -> file.reads().isEmpty() && file.version().isEmpty());
@@ -137,6 +139,10 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                         .filter(file -> !untouched.contains(file.path()))
                         .toList(),
                 pinned);
+    }
+
+    private boolean isInBucketOf(String address) {
+        return S3Address.matches(root) && S3Address.parse(root).bucket().equals(S3Address.parse(address).bucket());
     }
 
     /** A file of which a run read parts under several stamps, and no copy has them all. */

@@ -1,7 +1,5 @@
 package reckon.input;
 
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -10,7 +8,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.Unpacked;
 import reckon.plan.Lists;
@@ -25,8 +22,6 @@ import reckon.plan.night.FileRead;
 public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     /** What the time for a digest of a whole file is reckoned by. */
     private static final long LARGE_FILE_BYTES = 8L << 30;
-
-    private static final int BUFFER_BYTES = 4 << 20;
 
     /**
      * @param version the ETag that it had when it was read, or empty
@@ -140,19 +135,10 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         }
     }
 
-    /** Of those, only the former ETag tells, and only in a store whose ETags are seen to be the MD5 of the content. */
+    /** Of those, only the former ETag tells. */
     private static boolean differsInUnreadBytes(Store.Entry entry, Wanted wanted, OpenFile file) {
-        if (!file.isVersioned()
-                || wanted.version().isEmpty()
-                || wanted.version().equals(entry.version())
-                || (wanted.version() + entry.version()).contains("-")
-                || ReadHash.coverAll(wanted.reads(), file.size())) {
-            return false;
-        }
-        MessageDigest digest = DigestUtils.getMd5Digest();
-        for (long at = 0; at < file.size(); at += BUFFER_BYTES) {
-            digest.update(file.read(at, (int) Math.min(BUFFER_BYTES, file.size() - at)));
-        }
-        return entry.version().contains(HexFormat.of().formatHex(digest.digest()));
+        return file.isVersioned()
+                && !ReadHash.coverAll(wanted.reads(), file.size())
+                && ETags.showChange(wanted.version(), entry.version(), file);
     }
 }

@@ -1,5 +1,9 @@
 package reckon.input;
 
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.core.sync.RequestBody;
+import java.util.Arrays;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -235,6 +239,52 @@ class BucketInputTest extends InputFixture {
                     .contains("a.parquet");
             assertThat(scan(InputFiles.withAnyCopy(source), "i")).hasSize(40_000);
         }
+    }
+
+    @Test
+    void aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput() throws Exception {
+        byte[] bytes = Files.readAllBytes(input.copy(
+                "SELECT i, md5(i::VARCHAR) AS t FROM range(200000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
+        putInParts(bytes, 5 << 20);
+        Source source = pin(Input.spec("a.parquet"));
+        Scanner scanner = scanner(source, "i");
+        assertThat(Input.rows(scanner)).hasSize(200_000);
+        InputRecord record = InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)));
+        for (int partBytes : List.of(6 << 20, (5 << 20) + 1, bytes.length)) {
+            putInParts(bytes, partBytes);
+            assertThat(changedSince(record)).isEmpty();
+        }
+        bytes[bytes.length / 2] ^= 1;
+        for (int partBytes : List.of(5 << 20, 6 << 20)) {
+            putInParts(bytes, partBytes);
+            assertThat(changedSince(record)).contains("a.parquet");
+        }
+    }
+
+    private Optional<String> changedSince(InputRecord record) {
+        try (LocalSite site = site()) {
+            return new InputFiles(root.toString(), site, new TreeMap<>())
+                    .changedSince(record, InputRecord.pinnedFiles(List.of(pin(Input.spec("a.parquet")))));
+        }
+    }
+
+    private void putInParts(byte[] bytes, int partBytes) {
+        String bucket = root.bucket();
+        String key = root.resolve("a.parquet").key();
+        var _ = s3.call("upload in parts", client -> {
+            String id = client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+            List<CompletedPart> parts = new ArrayList<>();
+            for (int at = 0; at < bytes.length; at += partBytes) {
+                int number = parts.size() + 1;
+                String tag = client.uploadPart(
+                                request -> request.bucket(bucket).key(key).uploadId(id).partNumber(number),
+                                RequestBody.fromBytes(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + partBytes))))
+                        .eTag();
+                parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+            }
+            return client.completeMultipartUpload(request ->
+                    request.bucket(bucket).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)));
+        });
     }
 
     private record Worker(Function<SurveyRequest, CompletableFuture<Optional<List<Survey>>>> answer)
