@@ -24,8 +24,12 @@ history through one machine, where its scans read one column on all workers.
 **Cost.** `output` takes as long as the leader needs to read the run, so the command now polls. Files that DuckDB wrote are read whole each time
 that a reader is planned. Every other file costs a read of 64 KiB.
 
-**Left.** Parquet has no checksum for a page's header of some 25 bytes. `DamagedOutputTest` flips each bit of some, and none changes a value
-unnoticed; two bits that turn one valid encoding into another could. A file that DuckDB wrote can still decay between a reader's admission and its
-scan, which `LateDamageTest` expects to fail. Release 0.1.0 recorded no checksums of files.
+**Damage after admission.** A reader that waited behind another run published from a file of DuckDB's that had decayed meanwhile. The plan now
+carries each published file's checksum, and a scan compares the whole file before it gives a row, unless Reckon's writer made it. Comparing at the
+scan's end would spare a second download from S3, but a scan under a limit has no end. Each task that has a part of such a file reads all of it:
+one column of 300 MB in the page cache took 0.28 s instead of 0.26 s. The cost on S3 was not measured.
 
-**Test.** `DamagedOutputTest`, `CustodyTest.clientOfAReadThatHangs...`, `RefusedWritesTest.repeatThatCannotRead...`.
+**Left.** Parquet has no checksum for a page's header of some 25 bytes. `DamagedOutputTest` flips each bit of some, and none changes a value
+unnoticed; two bits that turn one valid encoding into another could. Release 0.1.0 recorded no checksums of files.
+
+**Test.** `DamagedOutputTest`, `LateDamageTest`, `CustodyTest.clientOfAReadThatHangs...`, `RefusedWritesTest.repeatThatCannotRead...`.

@@ -12,13 +12,13 @@ on 20 million events in the page cache, on four slots, went from 2.1 to 2.3 s. F
 
 A file whose dropped records have other types in a declared column needs that column declared as `VARCHAR`.
 
-On S3 the unread columns stay unknown unless the ETag is an MD5. Hashing them means downloading all input, which was not tried.
+On S3 an ETag stands in for the unread columns: see [objects in parts](bug-change-in-an-object-in-parts.md).
 
 ## What cannot be fixed
 
 - **A flipped bit in a page without a checksum.** `v500` with one bit flipped is `v501`, and the file is then byte for byte what a writer makes of that value. The same holds for zstd without a checksum.
-  Bounds in the footer would show only a value that leaves them.
+  Bounds in the footer would show only a value that leaves them. Footers have [their own entry](bug-damaged-footer.md).
 - **A stale copy while the corrected one's machine is down.** The machines that answer show the same whether the silent one has an equal copy or a corrected one. In the first case the night must be billed, since
-  losing a machine may cost only time. A listed size shows a correction that changes the size.
+  losing a machine may cost only time. A listed size shows a correction that changes the size, and [an earlier refusal](bug-stale-copy-after-a-refusal.md) shows any.
 - **`touch` on a large file during its run.** Admission knows 64 KiB or the footer of it. A `touch` and an edit elsewhere that keeps the size change the same times, and the edit must fail the run.
   Telling them apart would take a reading of all input before any is planned.

@@ -1,12 +1,12 @@
 package reckon.output;
 
-import reckon.parquet.NativeCodecs;
 import io.airlift.compress.v3.Compressor;
 import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.airlift.compress.v3.zstd.ZstdNativeCompressor;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import reckon.columns.ByteOutput;
+import reckon.parquet.NativeCodecs;
 
 /** The pages of one column of one row group: a dictionary, if it has one, and then all of its values. */
 final class ChunkPages {

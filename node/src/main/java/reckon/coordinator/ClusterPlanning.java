@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import reckon.api.PipelineRequest;
 import reckon.input.Catalog;
+import reckon.input.Disputes;
 import reckon.input.InputFiles;
 import reckon.input.InputPlace;
 import reckon.input.InputRoots;
@@ -36,6 +37,7 @@ final class ClusterPlanning {
 
     private final LocalSite shared;
     private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
+    private final Disputes disputes = new Disputes();
     private final RemoteSites sites;
     private final String warehouse;
 
@@ -87,6 +89,7 @@ final class ClusterPlanning {
                             warehouse)
                     : Catalog.shared(new SpreadSite(shared, machines), request.input(), warehouse);
             catalog.keepTo(paths);
+            catalog.remember(disputes);
             return Planning.with(request, now, catalog, inputOf(request, scheduler), published, cluster, laps, work);
         } finally {
             turns.release();

@@ -104,7 +104,7 @@ record AgreedFile(PinnedFile file, List<Long> times, Origin origin, Layout layou
         }
 
         void add(SurveyedFile copy, String machine) {
-            if (first.bytes() != copy.bytes() || !first.fingerprint().equals(copy.fingerprint())) {
+            if (!first.isLike(copy)) {
                 throw new ReckonException(
                         DATA,
                         "The copies of " + first.path() + " on " + holders.getFirst() + " and " + machine

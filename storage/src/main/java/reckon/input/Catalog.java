@@ -44,6 +44,7 @@ public final class Catalog implements AutoCloseable {
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
+    private Disputes disputes = new Disputes();
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
         this.machines = machines;
@@ -83,6 +84,11 @@ public final class Catalog implements AutoCloseable {
     /** Leaves out the files of the input whose paths fail the test, as those that came after a run's first plan. */
     public synchronized void keepTo(Predicate<String> paths) {
         wanted = paths;
+    }
+
+    /** Shares with other admissions which copies were seen to differ. */
+    public synchronized void remember(Disputes known) {
+        disputes = known;
     }
 
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
@@ -207,6 +213,7 @@ public final class Catalog implements AutoCloseable {
                 : List.of();
         SurveyRequest request = new SurveyRequest(rootOf(spec), spec, named);
         SortedMap<String, Survey> byMachine = isOnMachines(spec) ? surveysOf(request) : new TreeMap<>();
+        disputes.check(input, byMachine);
         List<String> holders = List.copyOf(byMachine.keySet());
         List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
         List<AgreedFile> found = AgreedFile.of(surveys, holders);
@@ -255,6 +262,9 @@ public final class Catalog implements AutoCloseable {
                             misleading.put(column, new TextOrders.Reason(sentence, TextOrders.Doubt.CODES)));
             CsvHints.keep(admission, dialect);
             files = admission.files();
+        }
+        if (spec.published()) {
+            Pins.keepChecksums(named, dialect);
         }
         dialect.putAll(Pins.dialectOf(files, options, !partitions.isEmpty()));
         return new Source(spec, fields, files.stream().map(AgreedFile::file).toList(), dialect);

@@ -49,7 +49,9 @@ final class ETags {
         }
         List<String> possible = now.parts() == 0
                 ? List.of(HexFormat.of().formatHex(md5(file, 0, file.size())))
-                : partSizes(file.size(), now.parts()).stream().map(bytes -> digestOfParts(file, bytes)).toList();
+                : partSizes(file.size(), now.parts()).stream()
+                        .map(bytes -> digestOfParts(file, bytes))
+                        .toList();
         return possible.contains(now.digest()) && !possible.contains(then.digest());
     }
 

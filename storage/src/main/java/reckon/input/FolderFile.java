@@ -118,7 +118,8 @@ final class FolderFile implements OpenFile {
 
     @Override
     public void close() {
-        try (held; channel) {
+        try (held;
+                channel) {
             if (direct != null) {
                 direct.close();
             }

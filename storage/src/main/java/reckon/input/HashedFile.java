@@ -1,6 +1,5 @@
 package reckon.input;
 
-import reckon.input.parquet.LocalCopy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import reckon.input.parquet.LocalCopy;
 import reckon.parquet.ByteRange;
 import reckon.plan.night.FileRead;
 

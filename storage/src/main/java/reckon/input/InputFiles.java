@@ -142,7 +142,10 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
     }
 
     private boolean isInBucketOf(String address) {
-        return S3Address.matches(root) && S3Address.parse(root).bucket().equals(S3Address.parse(address).bucket());
+        return S3Address.matches(root)
+                && S3Address.parse(root)
+                        .bucket()
+                        .equals(S3Address.parse(address).bucket());
     }
 
     /** A file of which a run read parts under several stamps, and no copy has them all. */

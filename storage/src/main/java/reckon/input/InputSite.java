@@ -67,6 +67,10 @@ public interface InputSite {
                 String path, long bytes, long modifiedMillis, String fingerprint, long rows, int pieces, int layout) {
             this(path, bytes, modifiedMillis, fingerprint, rows, pieces, layout, Origin.NONE);
         }
+
+        boolean isLike(SurveyedFile copy) {
+            return bytes == copy.bytes && fingerprint.equals(copy.fingerprint);
+        }
     }
 
     /** Asks for the first {@code rows} rows from the start of one piece on, as the source's fields, or fewer in {@code bytes}. */

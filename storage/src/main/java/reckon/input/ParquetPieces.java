@@ -81,6 +81,11 @@ final class ParquetPieces implements Pieces {
                 places);
     }
 
+    /** Whether its writer is known to give every page a checksum. */
+    boolean checksEveryPage() {
+        return Checksums.coverEveryPage(footerBytes);
+    }
+
     private ParquetColumn columnOf(StoredColumn column) {
         return footer.columns().get(column.position());
     }

@@ -25,6 +25,9 @@ final class Pins {
     /** Set if what is read will be compared with a record, so that any copy of a file will do. */
     private static final String ANY_COPY = "any_copy";
 
+    /** For each published file, the checksum of its manifest, or blanks if that has none. */
+    private static final String CHECKSUMS = "checksums";
+
     private static final String LAYOUT = "layout.";
     private static final String FILENAME = "filename";
     private static final String HIVE = "hive";
@@ -32,6 +35,7 @@ final class Pins {
     private static final int RADIX = 36;
     private static final int LAYOUT_DIGITS = 4;
     private static final int TIME_DIGITS = 9;
+    private static final int CHECKSUM_DIGITS = 7;
     private static final int MAX_DECODED = 256;
     /** Every task of a run needs the same few layouts. */
     private static final Map<String, Layout> DECODED = new ConcurrentHashMap<>();
@@ -84,6 +88,26 @@ final class Pins {
                 .skip(1)
                 .map(time -> Long.toString(clamped(file.times().getFirst()) - clamped(time), RADIX))
                 .collect(Collectors.joining(","));
+    }
+
+    /** @param files in the order of their source */
+    static void keepChecksums(List<PublishedFile> files, SortedMap<String, String> dialect) {
+        dialect.put(
+                CHECKSUMS,
+                files.stream()
+                        .map(file -> file.written().checksum())
+                        .map(crc -> crc == null
+                                ? " ".repeat(CHECKSUM_DIGITS)
+                                : digits(Integer.toUnsignedLong(crc), CHECKSUM_DIGITS))
+                        .collect(Collectors.joining()));
+    }
+
+    /** Of all the bytes that a file was published with. */
+    Optional<Integer> checksumOf(int file) {
+        return Optional.ofNullable(source.dialect().get(CHECKSUMS))
+                .map(all -> all.substring(file * CHECKSUM_DIGITS, (file + 1) * CHECKSUM_DIGITS))
+                .filter(digits -> !digits.isBlank())
+                .map(digits -> Integer.parseUnsignedInt(digits, RADIX));
     }
 
     static Source withAnyCopy(Source source) {

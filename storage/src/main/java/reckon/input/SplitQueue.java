@@ -3,6 +3,7 @@ package reckon.input;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BiFunction;
@@ -104,7 +105,14 @@ final class SplitQueue implements AutoCloseable {
             if (!cached) {
                 file.bypassCache();
             }
-            return new Opened(pin, file, Pieces.of(pin, file));
+            Pieces pieces = Pieces.of(pin, file);
+            Optional<Integer> published = pins.checksumOf(splits.get(index).file());
+            if (published.isPresent()
+                    && !(pieces instanceof ParquetPieces parquet && parquet.checksEveryPage())
+                    && file.checksum() != published.get()) {
+                throw new Failures.Changed("it no longer has the bytes that were published. Restore it from a backup");
+            }
+            return new Opened(pin, file, pieces);
         } catch (RuntimeException e) {
             file.close();
             throw e;

@@ -41,7 +41,10 @@ public final class Bounds {
                 default -> thrift.skip();
             }
         }
-        if (least == null || greatest == null || (oldLeast != null && !Arrays.equals(oldLeast, least)) || (oldGreatest != null && !Arrays.equals(oldGreatest, greatest))) {
+        if (least == null
+                || greatest == null
+                || (oldLeast != null && !Arrays.equals(oldLeast, least))
+                || (oldGreatest != null && !Arrays.equals(oldGreatest, greatest))) {
             return Optional.empty();
         }
         return column.type().equals(Type.VARCHAR) ? texts(least, greatest) : numbers(column, least, greatest);

@@ -159,9 +159,9 @@ final class SchemaParser {
                 case 5 -> children = thrift.integer();
                 case 6 -> converted = thrift.integer();
                 case 7 -> {
- scale = thrift.integer();
- hasScale = true;
- }
+                    scale = thrift.integer();
+                    hasScale = true;
+                }
                 case 8 -> precision = thrift.integer();
                 case 10 -> readLogicalType(thrift);
                 default -> thrift.skip();
@@ -192,7 +192,8 @@ final class SchemaParser {
         }
         // No checksum covers a footer, and one bit here would multiply every amount.
         if (oldScale != ABSENT && oldScale != scale) {
-            throw new MalformedParquetException("its footer gives the column " + name + " both the scale " + oldScale + " and " + scale);
+            throw new MalformedParquetException(
+                    "its footer gives the column " + name + " both the scale " + oldScale + " and " + scale);
         }
     }
 

@@ -1,9 +1,5 @@
 package reckon.input;
 
-import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.core.sync.RequestBody;
-import java.util.Arrays;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -14,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +41,8 @@ import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 class BucketInputTest extends InputFixture {
     private S3Store s3;
@@ -272,13 +272,19 @@ class BucketInputTest extends InputFixture {
         String bucket = root.bucket();
         String key = root.resolve("a.parquet").key();
         var _ = s3.call("upload in parts", client -> {
-            String id = client.createMultipartUpload(request -> request.bucket(bucket).key(key)).uploadId();
+            String id = client.createMultipartUpload(
+                            request -> request.bucket(bucket).key(key))
+                    .uploadId();
             List<CompletedPart> parts = new ArrayList<>();
             for (int at = 0; at < bytes.length; at += partBytes) {
                 int number = parts.size() + 1;
                 String tag = client.uploadPart(
-                                request -> request.bucket(bucket).key(key).uploadId(id).partNumber(number),
-                                RequestBody.fromBytes(Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + partBytes))))
+                                request -> request.bucket(bucket)
+                                        .key(key)
+                                        .uploadId(id)
+                                        .partNumber(number),
+                                RequestBody.fromBytes(
+                                        Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + partBytes))))
                         .eTag();
                 parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
             }

@@ -35,6 +35,13 @@ class CsvScanTest extends InputFixture {
         input.assertReadsAsStock("a.csv", "strict_mode", "true");
     }
 
+    @Test
+    void timesOfDayWithAZoneInOneFileStayText() throws Exception {
+        input.write("a.csv", "id,at\n1,11:00:00\n");
+        input.write("b.csv", "id,at\n2,12:00:00Z\n");
+        assertThat(input.scan(input.pin("*.csv"))).containsExactly("1, 11:00:00", "2, 12:00:00Z");
+    }
+
     /** A column's words are numbered while they are few and short, and else read one by one. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})

@@ -1,7 +1,5 @@
 package reckon.input;
 
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +8,11 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.ReckonException;
@@ -73,7 +73,8 @@ class DamagedParquetTest extends InputFixture {
         String scaleAndPrecision = new String(new char[] {0x15, 2 << 1, 0x15, 9 << 1});
         int at = bytes.lastIndexOf(scaleAndPrecision) + 1;
         Files.writeString(file, bytes.substring(0, at) + (char) (3 << 1) + bytes.substring(at + 1), ISO_8859_1);
-        assertFails(ReckonException.Kind.DATA, () -> input.scan(input.pin("a.parquet")), "a.parquet", "amount", "scale");
+        assertFails(
+                ReckonException.Kind.DATA, () -> input.scan(input.pin("a.parquet")), "a.parquet", "amount", "scale");
     }
 
     /** A sample's, or those of a file with so many rows. */

@@ -1,14 +1,11 @@
 package reckon.input;
 
-import reckon.plan.Source;
-import reckon.columns.Queries;
-import reckon.columns.BatchStream;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -20,6 +17,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.plan.Source;
 
 class InputRootsTest {
     private static final String OUTSIDE = "is under no --input-root";
@@ -157,7 +157,13 @@ class InputRootsTest {
                 }
             };
             assertThat(Input.rows(Scanner.open(
-                            folder.toString(), source, Input.pieces(source), Input.columns(source), List.of(), racing, true)))
+                            folder.toString(),
+                            source,
+                            Input.pieces(source),
+                            Input.columns(source),
+                            List.of(),
+                            racing,
+                            true)))
                     .containsExactly("[public]");
         }
     }

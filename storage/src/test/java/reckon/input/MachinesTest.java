@@ -1,10 +1,14 @@
 package reckon.input;
 
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -33,6 +37,7 @@ class MachinesTest extends InputFixture {
     private static final long SLOW_MILLIS = 3_000;
 
     private final SortedMap<String, RemoteSite> machines = new TreeMap<>();
+    private final Disputes disputes = new Disputes();
     private final Machine first = new Machine("m1");
     private final Machine second = new Machine("m2");
     private final Machine third = new Machine("m3");
@@ -46,7 +51,9 @@ class MachinesTest extends InputFixture {
     }
 
     private Catalog catalog(int expectedFiles) {
-        return Catalog.onMachines(machines, expectedFiles, input.site, "", "");
+        Catalog catalog = Catalog.onMachines(machines, expectedFiles, input.site, "", "");
+        catalog.remember(disputes);
+        return catalog;
     }
 
     @Test
@@ -89,6 +96,38 @@ class MachinesTest extends InputFixture {
         third.delayMillis = 300;
         try (Catalog catalog = catalog(2)) {
             assertFails(DATA, () -> catalog.pin(ALL), "x.parquet", "m1", "m3");
+        }
+    }
+
+    @Test
+    void aCopyThatWasSeenToBeStaleIsRefusedWhileTheCorrectedOnesMachineIsDown() throws Exception {
+        Path corrected = input.copy("SELECT 3 AS a", "m3/x.parquet");
+        for (String machine : List.of("m1", "m2")) {
+            Files.setLastModifiedTime(input.root.resolve(machine + "/x.parquet"), FileTime.fromMillis(1_000));
+        }
+        assertFails(DATA, this::admit, "x.parquet", "differ");
+        third.dead = true;
+        assertFails(DATA, this::admit, "x.parquet", "m3 had another, later copy");
+        machines.remove("m3");
+        assertFails(DATA, this::admit, "x.parquet", "m3 had another, later copy");
+
+        for (String machine : List.of("m1", "m2")) {
+            Files.copy(corrected, input.root.resolve(machine + "/x.parquet"), REPLACE_EXISTING, COPY_ATTRIBUTES);
+        }
+        assertThat(admit().files()).hasSize(2);
+    }
+
+    @Test
+    void aMachineThatIsDownWithTheStaleCopyHoldsNothingUp() throws Exception {
+        Files.setLastModifiedTime(input.copy("SELECT 3 AS a", "m3/x.parquet"), FileTime.fromMillis(1_000));
+        assertFails(DATA, this::admit, "x.parquet", "differ");
+        third.dead = true;
+        assertThat(admit().files()).hasSize(2);
+    }
+
+    private Source admit() {
+        try (Catalog catalog = catalog(2)) {
+            return catalog.pin(ALL);
         }
     }
 

@@ -1,16 +1,16 @@
 package reckon.input;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
@@ -83,7 +83,8 @@ class SkippingTest extends InputFixture {
     @ValueSource(booleans = {false, true})
     void boundsThatTheFooterContradictsRuleNothingOut(boolean text) throws Exception {
         Path file = input.copy(
-                "SELECT %s AS value FROM range(4) t(i)".formatted(text ? "'zzz' || i" : 0x41424330 + " + i"), "a.parquet");
+                "SELECT %s AS value FROM range(4) t(i)".formatted(text ? "'zzz' || i" : 0x41424330 + " + i"),
+                "a.parquet");
         String bytes = Files.readString(file, ISO_8859_1);
         int at = bytes.lastIndexOf(text ? "zzz3" : "3CBA") + (text ? 3 : 0);
         Files.writeString(file, bytes.substring(0, at) + "2" + bytes.substring(at + 1), ISO_8859_1);

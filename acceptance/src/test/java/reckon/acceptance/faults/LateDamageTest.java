@@ -12,9 +12,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
 
-/** The pages of a table with a list have no checksums, so its files are compared only when a reader is planned. */
+/** The pages of a table with a list have no checksums, so a scan compares its whole files. */
 @Execution(ExecutionMode.CONCURRENT)
 class LateDamageTest {
     private static final String NUMBERED = "CREATE TABLE t AS SELECT next_number('%s', 1) AS no, %s;";
@@ -40,10 +39,9 @@ class LateDamageTest {
             Files.setLastModifiedTime(Files.write(file, bytes), written);
             cluster.client().post("/v1/runs/endless/cancel", Map.of());
 
-            String state = cluster.awaitEnd("reader").path("state").asString();
-            ExpectedToFail.because(
-                    "a queued reader publishes from a file that has decayed since its admission",
-                    () -> assertThat(state).isEqualTo("failed"));
+            var ended = cluster.awaitEnd("reader");
+            assertThat(ended.path("state").asString()).isEqualTo("failed");
+            assertThat(ended.toString()).contains("first/lists/part-00000.parquet", "Restore it");
         }
     }
 }
