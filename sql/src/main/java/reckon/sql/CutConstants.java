@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import reckon.plan.Lists;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -24,6 +25,14 @@ final class CutConstants {
     private static final Pattern FRACTION_OF_A_UNIT = Pattern.compile(
             "(?i)\\s*([('][(' ]*-?\\d*\\.\\d*[1-9]\\d* *[)']+|\\d*\\.\\d*[1-9]\\d*)\\s*" + TimeGuards.LONG_UNITS);
     private static final Pattern NUMBER = Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
+
+    /** From the year 2099 on, a day stands for an open end. */
+    private static final Pattern NEVER = Pattern.compile("(2099|2[1-9]\\d\\d|[3-9]\\d{3})\\D");
+
+    private static final Pattern WHOLE_DAYS =
+            Pattern.compile("(?i)(day|week|month|quarter|year|isoyear|decade)s?|dow|isodow|doy");
+    private static final Pattern OF_THE_DAY = Pattern.compile(
+            "(iso)?year|quarter|month(name)?|week(day|ofyear)?|yearweek|day(name|of\\w+)?|isodow|last_day");
 
     private CutConstants() {}
 
@@ -48,8 +57,12 @@ final class CutConstants {
         Set<JsonNode> harmless = Collections.newSetFromMap(new IdentityHashMap<>());
         for (JsonNode node : Nodes.all(plan)) {
             harmless.addAll(lastDay(node));
-            String text =
-                    Nodes.text(Nodes.child(node, 0).path("value"), "value").strip();
+            harmless.addAll(dayAlone(node));
+            choices(node).stream()
+                    .filter(value -> harmless.contains(node) || NEVER.matcher(textOf(value)).lookingAt())
+                    .filter(CutConstants::isDate)
+                    .forEach(harmless::add);
+            String text = textOf(node);
             if (isOfBareString(node) && !harmless.contains(node) && isCut(text, Types.declared(node))) {
                 throw new Refusal(Sql.literal(text) + " is read as a " + Types.of(node)
                         + ", which cannot hold all of it; cast it to the type that is meant");
@@ -68,8 +81,38 @@ final class CutConstants {
             case "COMPARE_BETWEEN" -> ComparedTexts.sides(node).stream().skip(2);
             default -> Stream.empty();
         };
-        return bound.filter(side -> Nodes.text(Types.declared(side), "id").equals("DATE"))
-                .toList();
+        return bound.filter(CutConstants::isDate).toList();
+    }
+
+    /** Nor does it to {@code year}, or to {@code date_diff('day', ...)}, which counts midnights. */
+    private static List<JsonNode> dayAlone(JsonNode node) {
+        String function = Nodes.function(node);
+        boolean ignoresTime = OF_THE_DAY.matcher(function).matches()
+                || (function.matches("date_?(diff|part|trunc)")
+                        && WHOLE_DAYS.matcher(textOf(node)).matches());
+        return ignoresTime ? Lists.filter(Nodes.list(node, "children"), CutConstants::isDate) : List.of();
+    }
+
+    /** The operands of which the node gives one as it is. */
+    private static List<JsonNode> choices(JsonNode node) {
+        return switch (Nodes.type(node)) {
+            case "CASE_EXPR" ->
+                Lists.join(
+                        Lists.map(Nodes.list(node, "case_checks"), check -> check.path("then_expr")),
+                        List.of(node.path("else_expr")));
+            case "WINDOW_LAG", "WINDOW_LEAD" -> List.of(Nodes.child(node, 2));
+            case "OPERATOR_COALESCE" -> Nodes.list(node, "children");
+            default -> Nodes.function(node).matches("greatest|least") ? Nodes.list(node, "children") : List.of();
+        };
+    }
+
+    private static boolean isDate(JsonNode node) {
+        return Nodes.text(Types.declared(node), "id").equals("DATE");
+    }
+
+    /** Of the first operand, if that is a constant. */
+    private static String textOf(JsonNode node) {
+        return Nodes.text(Nodes.child(node, 0).path("value"), "value").strip();
     }
 
     /** Whether some type would drop a part of the text. */
