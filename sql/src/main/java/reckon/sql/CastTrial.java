@@ -38,10 +38,10 @@ final class CastTrial {
                                     "")))
                     .read(plan);
             CastTrial trial = new CastTrial();
-            context.steps()
-                    .assemble(new Step("trial", Role.CHECK, rows.rel(), 0))
-                    .forEach(step -> trial.steps.put(step.name(), step.body()));
-            session.evaluate("SELECT max(hash(*COLUMNS(*))) FROM (" + trial.sql(rows.rel()) + ")");
+            List<Step> parts = context.steps().assemble(new Step("trial", Role.CHECK, rows.rel(), 0));
+            parts.forEach(step -> trial.steps.put(step.name(), step.body()));
+            session.evaluate("SELECT max(hash(*COLUMNS(*))) FROM ("
+                    + trial.sql(parts.getLast().body()) + ")");
         } catch (Untranslatable _) {
             // A run refuses such a statement.
         } catch (Refusal e) {

@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -37,6 +38,11 @@ final class ComparedTexts {
 
     void define(Definition macro, String statement) {
         explicit.define(macro, statement);
+    }
+
+    /** The syntax trees of a query and of all macros. */
+    List<JsonNode> treesFor(String query) {
+        return Lists.join(List.of(session.syntaxTree(query, 0)), explicit.macroTrees());
     }
 
     /** Marks those casts in the query's plan, and refuses the ones that DuckDB may have computed already. */

@@ -12,7 +12,6 @@ import reckon.plan.Expr;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and folds constants, so that the planner and the scanner meet plain literals as DuckDB prints them. */
 final class Constants {
@@ -21,32 +20,11 @@ final class Constants {
 
     private static final Set<Kind> WIDER_THAN_INTEGER = Set.of(Kind.BIGINT, Kind.HUGEINT);
 
-    private static final String NAN = "a constant NaN as a function's argument";
-    private static final String UNSIGNED = "taken as positive";
-
     private final Session session;
     private final Map<Expr, Expr> folded = new HashMap<>();
 
     Constants(Session session) {
         this.session = session;
-    }
-
-    /**
-     * For a statement that cannot run whole: has its NaNs read as positive, unless it speaks of their sign.
-     *
-     * @param construct what could not be translated
-     * @return whether another attempt can succeed
-     */
-    static boolean forgoSignOfNan(String construct, Fragment text, JsonNode plan) {
-        if (!construct.equals(NAN)
-                || text.tokens().stream().anyMatch(token -> token.text().matches("(?i)signbit|\\s*-nan\\s*"))) {
-            return false;
-        }
-        List<JsonNode> nans = Nodes.all(plan).stream()
-                .filter(node -> Nodes.text(node, "value").equalsIgnoreCase("nan") && !node.has(UNSIGNED))
-                .toList();
-        nans.forEach(nan -> ((ObjectNode) nan).put(UNSIGNED, true));
-        return !nans.isEmpty();
     }
 
     Expr read(JsonNode constant) {
@@ -61,13 +39,7 @@ final class Constants {
         }
         return switch (type.kind()) {
             case BOOLEAN, VARCHAR, BLOB -> new Expr.Literal(type, value.asString());
-            case FLOAT, DOUBLE -> {
-                // DuckDB's description has lost its sign.
-                if (value.asString().equalsIgnoreCase("nan") && !constant.has(UNSIGNED)) {
-                    throw new Untranslatable(NAN);
-                }
-                yield new Expr.Literal(type, value.asString());
-            }
+            case FLOAT, DOUBLE -> new Expr.Literal(type, NanSigns.textOf(constant));
             case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
                 new Expr.Literal(type, integer(value).toString());
             case DECIMAL -> new Expr.Literal(type, new BigDecimal(integer(value), type.scale()).toPlainString());

@@ -59,7 +59,8 @@ final class CutConstants {
             harmless.addAll(lastDay(node));
             harmless.addAll(dayAlone(node));
             choices(node).stream()
-                    .filter(value -> harmless.contains(node) || NEVER.matcher(textOf(value)).lookingAt())
+                    .filter(value -> harmless.contains(node)
+                            || NEVER.matcher(textOf(value)).lookingAt())
                     .filter(CutConstants::isDate)
                     .forEach(harmless::add);
             String text = textOf(node);

@@ -37,11 +37,20 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
     /** The same statement with another query, at the same place in the file and with the names of the plan's columns. */
     Definition with(JsonNode plan, String query) {
         List<String> columnNames = Lists.map(Nodes.list(plan, "expressions"), column -> Nodes.text(column, "alias"));
+        return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line);
+    }
+
+    /** Another macro at the same place in the file. */
+    Definition renamed(String otherName, String text) {
+        return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line);
+    }
+
+    private Fragment inPlaceOfBody(String text) {
         String before = body.file()
                 .substring(0, place())
                 .replaceAll("[\\x{10000}-\\x{10FFFF}]", "  ")
                 .replaceAll("[^\n]", " ");
-        return new Definition(kind, name, columnNames, replaces, Fragment.of(before + query), line);
+        return Fragment.of(before + text);
     }
 
     /** Differs between the statements of a file. */

@@ -2,6 +2,7 @@ package reckon.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ final class ExplicitCasts {
     /** By name, whether a macro's result is a cast. */
     private final Map<String, Boolean> macros = new HashMap<>();
 
+    private final List<JsonNode> macroTrees = new ArrayList<>();
     private final Session session;
 
     ExplicitCasts(Session session) {
@@ -35,6 +37,11 @@ final class ExplicitCasts {
 
     Set<String> macros() {
         return macros.keySet();
+    }
+
+    /** With the positions that their parts have in a plan. */
+    List<JsonNode> macroTrees() {
+        return macroTrees;
     }
 
     /** @param statement {@code CREATE TEMP MACRO name (parameters) AS [TABLE] body} */
@@ -47,6 +54,7 @@ final class ExplicitCasts {
                     + statement.substring(body.start(), body.end());
             try {
                 JsonNode tree = session.syntaxTree(query, 0);
+                macroTrees.add(tree);
                 inMacros.addAll(positions(Nodes.all(tree)));
                 boolean isCast = !body.isTable() && isCast(tree.at("/statements/0/node/select_list/0"));
                 macros.merge(macro.key(), isCast, Boolean::logicalOr);

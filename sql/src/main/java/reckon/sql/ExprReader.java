@@ -179,9 +179,13 @@ record ExprReader(
     /** Dates and times are taken out as text, so that a cast of ours reads them. */
     private static Expr fromJson(String function, List<Expr> operands, Type result) {
         Type withTexts = CastWriter.withTimesAsText(result);
-        Expr structure = text(JsonMapper.shared().writeValueAsString(withTexts.sql()));
-        Expr texts = Expr.call(function, withTexts, operands.getFirst(), structure);
+        Expr texts = Expr.call(function, withTexts, operands.getFirst(), structureOf(withTexts));
         return new Expr.Cast(texts, result, !function.endsWith("_strict"));
+    }
+
+    /** As {@code from_json} takes it. */
+    static Expr structureOf(Type type) {
+        return text(JsonMapper.shared().writeValueAsString(type.sql()));
     }
 
     private static Expr text(String text) {

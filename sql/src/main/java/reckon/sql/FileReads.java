@@ -51,22 +51,35 @@ record FileReads(Session session) {
             namesFile |= FILE_NAME.matcher(body.at(index).text()).matches();
             index++;
         }
-        if (namesFile && definition.kind() != Definition.Kind.MACRO) {
-            addNamedFiles(body, reads);
+        if (namesFile && definition.kind() == Definition.Kind.MACRO) {
+            MacroBody.allIn(body, 0).forEach(macro -> addNamedFiles(body, macro, reads));
+        } else if (namesFile) {
+            addNamedFiles(body, body.at(0).start(), body.text(), reads);
         }
         return reads;
     }
 
-    /** Only the parser can tell {@code FROM t, 'x.csv'} from {@code SELECT t, 'x.csv'}. */
-    private void addNamedFiles(Fragment query, List<FileRead> reads) {
-        String text = query.text();
+    private void addNamedFiles(Fragment text, MacroBody body, List<FileRead> reads) {
+        int end = Math.min(body.end(), text.at(text.size() - 1).end());
+        String query = body.opening() + text.file().substring(body.start(), end);
+        if (Lexer.tokens(query).stream().anyMatch(token -> token.is("from"))) {
+            addNamedFiles(text, body.start() - body.opening().length(), query, reads);
+        }
+    }
+
+    /**
+     * Only the parser can tell {@code FROM t, 'x.csv'} from {@code SELECT t, 'x.csv'}.
+     *
+     * @param offset where the text starts in the file
+     */
+    private void addNamedFiles(Fragment query, int offset, String text, List<FileRead> reads) {
         for (JsonNode table : Nodes.all(session.syntaxTree(text, query.line()))) {
             String path = table.path("table_name").asString("");
             if (!Nodes.type(table).equals("BASE_TABLE")
                     || !FILE_NAME.matcher(path).matches()) {
                 continue;
             }
-            int start = query.at(0).start()
+            int start = offset
                     + Session.before(text, table.path("query_location").asInt(0))
                             .length();
             int index = 0;

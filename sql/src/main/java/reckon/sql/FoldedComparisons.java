@@ -66,7 +66,8 @@ final class FoldedComparisons {
                 && parts.stream().anyMatch(part -> Nodes.text(part, "kind").equals("STRING"));
     }
 
-    private static Stream<String> alone(Session session, JsonNode expression) {
+    /** A query for the expression by itself. */
+    static Stream<String> alone(Session session, JsonNode expression) {
         JsonNode tree = session.syntaxTree("SELECT 1", 0);
         ((ObjectNode) tree.path("statements").path(0).path("node"))
                 .putArray("select_list")

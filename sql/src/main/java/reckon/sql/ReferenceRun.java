@@ -121,6 +121,7 @@ public record ReferenceRun(
                     new HiddenCasts(empty),
                     new ComparedTexts(empty, Context.forConstants(session)),
                     new Findings(session),
+                    new ReleasedCalls(),
                     spec -> reader != null && !spec.published()
                             ? reader.tableOf(spec)
                             : read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));

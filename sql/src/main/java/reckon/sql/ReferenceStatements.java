@@ -21,6 +21,7 @@ record ReferenceStatements(
         HiddenCasts casts,
         ComparedTexts compared,
         Findings findings,
+        ReleasedCalls releasedCalls,
         Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
@@ -42,17 +43,22 @@ record ReferenceStatements(
         return definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
     }
 
+    private void defineMacro(Definition macro) {
+        String text = WrittenCasts.guardedMacro(session, overEmpty(macro));
+        session.execute(macro.createMacro(overFiles(text, macro)));
+        casts.createMacro(macro, text);
+        compared.define(macro, macro.createMacro(text));
+    }
+
     private void executeAsWritten(Definition written, boolean once) {
         if (written.kind() == Definition.Kind.MACRO) {
-            String text = WrittenCasts.guardedMacro(session, overEmpty(written));
-            session.execute(written.createMacro(overFiles(text, written)));
-            casts.createMacro(written, text);
-            compared.define(written, written.createMacro(text));
+            releasedCalls.defineWithTwin(written, this::defineMacro);
             return;
         }
-        Definition definition = plan(written.select(overEmpty(written)))
-                .flatMap(plan -> ReleasedCalls.rewritten(written, plan))
+        Definition definition = plan(written.select(overEmpty(written))).stream()
+                .flatMap(plan -> releasedCalls.rewritten(written, plan))
                 .filter(released -> plan(released.select(overEmpty(released))).isPresent())
+                .findFirst()
                 .orElse(written);
         String overEmpty = overEmpty(definition);
         String query = definition.select(overEmpty);
@@ -60,6 +66,10 @@ record ReferenceStatements(
         if (plan.isPresent()) {
             findings.note(definition, plan.get());
             boolean guardsTimes = check(plan.get(), query);
+            if (!guardsTimes) {
+                query = ifItBinds(NestedTimes.inCasts(session, query, plan.get()), query);
+                query = ifItBinds(NestedTimes.inJson(session, query), query);
+            }
             Optional<String> guarded =
                     ComparedTexts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
             if ((!guardsTimes || guarded.isEmpty()) && (once || definition.kind() != Definition.Kind.VIEW)) {
@@ -80,6 +90,10 @@ record ReferenceStatements(
         boolean replaces = definition.replaces() || definition.kind() == Definition.Kind.CHECK;
         session.execute("CREATE " + (replaces ? "OR REPLACE " : "") + kind + name + " AS " + query);
         empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + definition.select(overEmpty) + " LIMIT 0");
+    }
+
+    private String ifItBinds(String edited, String query) {
+        return plan(edited).isPresent() ? edited : query;
     }
 
     /** The inverse of {@link #overEmpty}. */

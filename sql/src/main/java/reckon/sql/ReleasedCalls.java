@@ -1,11 +1,15 @@
 package reckon.sql;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import reckon.plan.Lists;
 import tools.jackson.databind.JsonNode;
 
@@ -16,6 +20,8 @@ import tools.jackson.databind.JsonNode;
  * <p>Between two DECIMALs of up to 18 digits, 1.5 adds a whole number of units to the first. DuckDB 2.0 does that only for
  * wider ones, so it is given the units as such. For wider ones 1.5 cuts the quantile of DOUBLEs towards zero. We keep
  * its rounding errors from costing a unit, and leave the result of 2.0 beyond 1e12 units.
+ *
+ * <p>A macro with such a call gets a rewritten twin, which a statement calls instead if its plan has a call that differs.
  */
 final class ReleasedCalls {
     private static final String NARROW = "regexp_matches(typeof(%s), '^DECIMAL.(\\d|1[0-8]),\\d+.%s$')";
@@ -62,30 +68,59 @@ final class ReleasedCalls {
             "percentile_cont",
             "quantile_cont",
             "list_median",
+            "list_aggr",
+            "list_mad",
             "list_aggr");
 
-    private final Set<String> functions;
+    private static final Pattern LIST_AGGREGATE = Pattern.compile("(list|array)_aggr(egate)?|aggregate");
 
-    private ReleasedCalls(Set<String> functions) {
-        this.functions = functions;
+    private static final String TWIN = " as released";
+
+    /** For each macro of the pipeline, whether it has a twin. */
+    private final Map<String, Boolean> macros = new HashMap<>();
+
+    /** @param define defines a macro, or refuses it */
+    void defineWithTwin(Definition macro, Consumer<Definition> define) {
+        define.accept(macro);
+        macros.put(macro.key(), false);
+        Choice all = new Choice(Set.copyOf(IN_PLANS.values()), true);
+        String written = macro.body().text();
+        String text = WrittenCasts.editedMacro(written, body -> text(Fragment.of(body), all));
+        if (!text.equals(
+                WrittenCasts.editedMacro(written, body -> Fragment.of(body).text()))) {
+            try {
+                define.accept(macro.renamed(macro.key() + TWIN, text));
+                macros.put(macro.key(), true);
+            } catch (Refusal _) {
+                // As with a statement that does not bind once it is rewritten.
+            }
+        }
     }
 
-    /** The statement as it must run, if that is another. It may not bind, as in a PIVOT. */
-    static Optional<Definition> rewritten(Definition statement, JsonNode plan) {
+    /** The statement as it must run, if that is another, best first. Each may not bind, as in a PIVOT. */
+    Stream<Definition> rewritten(Definition statement, JsonNode plan) {
         Set<String> functions = Nodes.all(plan).stream()
                 .filter(ReleasedCalls::differs)
-                .map(Nodes::function)
+                .map(ReleasedCalls::functionOf)
                 .collect(Collectors.toSet());
-        if (functions.isEmpty()) {
-            return Optional.empty();
-        }
+        return functions.isEmpty()
+                ? Stream.empty()
+                : Stream.of(true, false)
+                        .map(twins -> text(statement.body(), new Choice(functions, twins)))
+                        .distinct()
+                        .map(text -> statement.with(plan, text));
+    }
 
-        return Optional.of(statement.with(plan, new ReleasedCalls(functions).text(statement.body())));
+    /** What is rewritten: these functions of plans, and perhaps the calls of macros. */
+    private record Choice(Set<String> functions, boolean twins) {}
+
+    private static String functionOf(JsonNode call) {
+        return LIST_AGGREGATE.matcher(Nodes.function(call)).matches() ? "list_aggr" : Nodes.function(call);
     }
 
     private static boolean differs(JsonNode call) {
         List<String> types = Lists.map(Nodes.list(call, "children"), child -> Nodes.text(Types.declared(child), "id"));
-        return switch (Nodes.function(call)) {
+        return switch (functionOf(call)) {
             case "list_aggr" -> Nodes.text(Types.declared(call), "id").equals("DECIMAL");
             case "median", "quantile_cont", "mad" -> types.indexOf("DECIMAL") == 0;
             case "concat_ws" -> types.contains("LIST");
@@ -93,33 +128,51 @@ final class ReleasedCalls {
         };
     }
 
-    private String text(Fragment sql) {
+    private String text(Fragment sql, Choice choice) {
         List<Fragment.Edit> edits = new ArrayList<>();
         for (int index = 0; index < sql.size(); index++) {
             String function = sql.callAt(index);
-            if (functions.contains(IN_PLANS.getOrDefault(function, ""))
+            if (macros.containsKey(function)) {
+                // A macro that is called as a window function must have just one aggregate.
+                if (choice.twins
+                        && macros.get(function)
+                        && !Restrictions.hasColumnList(sql, index)
+                        && !sql.at(sql.closing(index + 1) + 1).is("over")) {
+                    edits.add(new Fragment.Edit(index, index, Sql.identifier(function + TWIN)));
+                }
+            } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
                     && !sql.at(index - 1).is(".")
                     && !Restrictions.hasColumnList(sql, index)
                     && !sql.items(index + 1).isEmpty()) {
-                edits.add(function.equals("concat_ws") ? joinedTexts(sql, index) : quantile(sql, index));
+                edits.add(
+                        function.equals("concat_ws") ? joinedTexts(sql, index, choice) : quantile(sql, index, choice));
                 index = edits.getLast().last();
             }
         }
         return sql.text(edits);
     }
 
+    /** The function that is called here. {@code list_aggregate(x, 'median')} is {@code list_median}. */
+    private static String meant(Fragment sql, int call) {
+        if (!LIST_AGGREGATE.matcher(sql.callAt(call)).matches()
+                || sql.items(call + 1).size() != 2) {
+            return sql.callAt(call);
+        }
+        Fragment name = sql.items(call + 1).getLast();
+        return name.size() == 1 ? "list_" + name.at(0).text().toLowerCase(Locale.ROOT) : "";
+    }
+
     /** 1.5 takes a list's text, and 2.0 its elements. */
-    private Fragment.Edit joinedTexts(Fragment sql, int call) {
+    private Fragment.Edit joinedTexts(Fragment sql, int call, Choice choice) {
         String arguments = Sql.commas(
                 sql.items(call + 1),
                 item -> item.at(0).is("*")
                         ? "UNPACK(CAST(" + item.slice(1, item.size()).text() + " AS VARCHAR))"
-                        : "CAST(" + text(item) + " AS VARCHAR)");
+                        : "CAST(" + text(item, choice) + " AS VARCHAR)");
         return new Fragment.Edit(call, sql.closing(call + 1), "concat_ws(" + arguments + ")");
     }
 
-    private Fragment.Edit quantile(Fragment sql, int call) {
-
+    private Fragment.Edit quantile(Fragment sql, int call, Choice choice) {
         int last = sql.closing(call + 1);
         boolean isWithin = sql.at(last + 1).is("within");
         int first = isWithin ? last + 6 : call + (sql.at(call + 2).name().matches("distinct|all") ? 3 : 2);
@@ -133,15 +186,15 @@ final class ReleasedCalls {
         last = sql.at(last + 1).is("over") ? sql.closing(last + 2) : last;
 
         Fragment whole = sql.slice(call, last + 1);
-        String value = text(sql.slice(first, end));
+        String value = text(sql.slice(first, end), choice);
         List<String> calls = new ArrayList<>();
         for (String units : List.of("", "\"exact units\"", "\"rough units\"")) {
-            String argument = sql.callAt(call).equals("list_median")
+            String argument = meant(sql, call).startsWith("list_")
                     ? "list_transform(" + value + ", lambda element: " + units + "(element))"
                     : units + "(" + value + ")";
             calls.add(whole.text(List.of(new Fragment.Edit(first - call, end - 1 - call, argument))));
         }
-        if (sql.callAt(call).equals("mad")) {
+        if (meant(sql, call).endsWith("mad")) {
             // Its inner median would not be cut.
             calls.set(2, "NULL");
         }

@@ -39,6 +39,7 @@ final class StatementBinder {
     private final ComparedTexts compared;
     private final WrittenOut writtenOut;
     private final Findings findings;
+    private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
     /** The views that call {@code error}, themselves or through another view. */
     private final Set<String> raisingViews = new HashSet<>();
@@ -90,12 +91,11 @@ final class StatementBinder {
         Restrictions.checkText(body, settings.variables());
         writtenOut.check(definition);
         names.define(definition);
-        List<Fragment.Edit> sources = sources(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
-            casts.createMacro(definition, body.text(sources));
-            compared.define(definition, definition.createMacro(body.text(sources)));
+            releasedCalls.defineWithTwin(definition, this::defineMacro);
             return;
         }
+        List<Fragment.Edit> sources = sources(definition);
         String query = body.text(sources);
         JsonNode plan = plan(definition, query);
         boolean countsRows = definition.kind() == Definition.Kind.CHECK && findings.areRowsOf(plan);
@@ -111,6 +111,12 @@ final class StatementBinder {
         }
     }
 
+    private void defineMacro(Definition macro) {
+        String text = macro.body().text(sources(macro));
+        casts.createMacro(macro, text);
+        compared.define(macro, macro.createMacro(text));
+    }
+
     private List<Fragment.Edit> sources(Definition definition) {
         return new FileReads(session).in(definition).stream().map(this::standIn).toList();
     }
@@ -120,8 +126,11 @@ final class StatementBinder {
     }
 
     private void bindQuery(Definition written, List<Fragment.Edit> sources, JsonNode plan) {
-        Definition released =
-                ReleasedCalls.rewritten(written, plan).filter(this::binds).orElse(written);
+        Definition released = releasedCalls
+                .rewritten(written, plan)
+                .filter(this::binds)
+                .findFirst()
+                .orElse(written);
         Definition definition = withTriedCasts(released, plan);
         if (definition.equals(written)) {
             bindAsItIs(written, sources, plan);
@@ -201,7 +210,10 @@ final class StatementBinder {
                     .wrap(definition, sources, plan, construct);
             return add(definition, plan, rows, false);
         } catch (Refusal e) {
-            if (!Constants.forgoSignOfNan(construct, definition.body(), plan)) {
+            String query = TimeGuards.withWholeUnits(
+                    definition.select(definition.body().text(sources)));
+            if (!construct.equals(NanSigns.CONSTRUCT)
+                    || !NanSigns.restore(plan, definition.body(), compared.treesFor(query), session)) {
                 throw e;
             }
             steps.discardParts();

@@ -19,7 +19,8 @@ import reckon.sql.ReferenceRun;
 
 /** SQL that is refused or fails without need, or whose result is not DuckDB 1.5.1's. */
 class SqlLimitsTest {
-    private static final String START = "CREATE VIEW t AS FROM 't/*.parquet';\n";
+    private static final String START =
+            "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO plus_twice(a, b) AS a + b * 2;\n";
 
     private static InProcess engine;
 
@@ -77,25 +78,16 @@ class SqlLimitsTest {
     }
 
     @Test
-    void aTextWithATimeOfDayMayStandForItsDate() {
-        String query = "SELECT coalesce(DATE '2027-01-04' + k::INTEGER, '9999-12-31 23:59:59') FROM t";
-        assertThat(rows(query.replace(" 23:59:59", ""))).hasSize(600);
-        ExpectedToFail.because(
-                "it is refused without a cast",
-                () -> assertThatCode(() -> rows(query)).doesNotThrowAnyException());
+    void aNanThatAMacroComputesFromAConstantKeepsItsSign() {
+        List<String> rows = rows("SELECT plus_twice(k, -('nan'::DOUBLE)) FROM t WHERE i = 1");
+        ExpectedToFail.because("it is taken as positive", () -> assertThat(rows).containsExactly("-nan"));
     }
 
     @Test
-    void aConstantNanKeepsItsSignBesideANumber() {
-        List<String> rows = rows("SELECT k + -('nan'::DOUBLE), next_number('A', 1) FROM t WHERE i = 1");
-        ExpectedToFail.because("it is taken as positive", () -> assertThat(rows).containsExactly("-nan,1"));
-    }
-
-    @Test
-    void theReferenceGivesNullForATimeInJsonThatIsNotWhole() {
+    void theReferenceGivesNullForANestedTimeThatAMacroTries() {
         String sql = START + """
-                CREATE TABLE result AS
-                SELECT from_json(to_json([concat('2027-01-04 03:15:0', k, ' PM')]), '["TIMESTAMP"]') FROM t""";
+                CREATE MACRO times(texts) AS TRY_CAST(texts AS TIMESTAMP[]);
+                CREATE TABLE result AS SELECT times([concat('2027-01-04 03:15:0', k, ' PM')]) AS v FROM t""";
         ExpectedToFail.because("the reference drops the PM", () -> engine.check(sql, InProcess.OPTIONS));
     }
 

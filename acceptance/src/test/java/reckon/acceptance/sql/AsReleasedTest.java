@@ -71,6 +71,7 @@ class AsReleasedTest {
             quantile_cont(x::DECIMAL(20, 2), [0.3, 0.7])                | [-3.77, 3.08]
             percentile_cont(0.3) WITHIN GROUP (ORDER BY x DESC)         | 3.09
             list_median(list(x))                                        | -0.35
+            list_aggregate(list(x), 'median')                           | -0.35
             DISTINCT median(x) OVER ()                                  | -0.35
             median((x + 1000000000000000)::DECIMAL(18, 2))              | 999999999999999.65
             median(x + 1000000000000000000000000)                       | 999999999999999999999999.65
@@ -82,6 +83,49 @@ class AsReleasedTest {
                     + " FROM (SELECT if(i = 1, 8.24, -8.93) AS x FROM 't/*.parquet' WHERE i < 2)" + whole;
             assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT middle(x) FROM v                                  | -0.35
+            SELECT twice(x), middle(x::DOUBLE) < 0 FROM v            | -0.70,true
+            SELECT m FROM middles()                                  | -0.35
+            SELECT joined([1, i], 'a') FROM v WHERE i = 1            | [1, 1]-a
+            SELECT DISTINCT median(x) OVER (), middle(i) OVER () FROM v | -0.35,0.5
+            """)
+    void soIsOneInAMacro(String query, String expected) {
+        String sql = """
+                CREATE VIEW v AS SELECT i, if(i = 1, 8.24, -8.93) AS x FROM 't/*.parquet' WHERE i < 2;
+                CREATE MACRO middle(x) AS median(x);
+                CREATE MACRO twice(x) AS middle(x) * 2, (x, y) AS x + y;
+                CREATE MACRO middles() AS TABLE SELECT median(if(i = 1, 8.24, -8.93)) AS m FROM 't/*.parquet' WHERE i < 2;
+                CREATE MACRO joined(a, b) AS concat_ws('-', a, b);
+                CREATE TABLE result AS\s""" + query;
+        assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            k + -('nan'::DOUBLE)                     | -nan
+            k + 'nan'::DOUBLE                        | nan
+            signbit(k + '-nan'::DOUBLE)              | true
+            spoilt(k)                                | -nan
+            list_concat(['nan', '-nan']::DOUBLE[], [k]) | [nan, -nan, 1.0]
+            """)
+    void aConstantNanKeepsItsSignBesideANumber(String value, String expected) {
+        String sql = "CREATE MACRO spoilt(x) AS x * -('nan'::DOUBLE); CREATE TABLE result AS SELECT " + value
+                + " AS v, next_number('A', 1) FROM 't/*.parquet' WHERE i = 1";
+        assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected + ",1");
+    }
+
+    /** DuckDB's answers here follow the order of the rows and of the arguments. */
+    @Test
+    void aRunningSumStaysInfiniteAndItsCovarianceHasNoValue() {
+        String sql = """
+                CREATE TABLE result AS SELECT fsum(x) OVER w, isnan(covar_pop(i, x) OVER w), isnan(covar_pop(x, i) OVER w)
+                FROM (SELECT i, if(i = 1, 'inf'::DOUBLE, i) AS x FROM 't/*.parquet' WHERE i < 3) WINDOW w AS (ORDER BY i)""";
+        assertThat(rows(engine.run(sql, InProcess.OPTIONS)))
+                .containsExactlyInAnyOrder("0.0,false,false", "inf,true,true", "inf,true,true");
     }
 
     @Test

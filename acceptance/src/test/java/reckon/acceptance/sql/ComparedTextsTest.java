@@ -39,6 +39,7 @@ class ComparedTextsTest {
     private static String pipeline(String query) {
         return """
                 CREATE MACRO same(x) AS x;
+                CREATE MACRO times_in(x) AS from_json(x, '["TIMESTAMP"]');
                 CREATE MACRO is_three(x) AS x = 3;
                 CREATE MACRO rounded(x) AS (trim(x)::INTEGER);
                 CREATE MACRO also_rounded(x) AS rounded(x);
@@ -99,6 +100,11 @@ class ComparedTextsTest {
                 "list_resize([k], 2, cut)",
                 "coalesce(nullif(day, day), '2027-01-04 10:00')",
                 "date_diff('hour', day, '2027-01-04 10:00')",
+                "date_sub('day', day, '2027-01-05 10:00')",
+                "day < coalesce(nullif(day, day), '2027-01-04 10:00')",
+                "noon::TIMESTAMP <= coalesce(nullif(day, day), '2027-01-04 23:59:59')",
+                "date_part('hour', coalesce(nullif(day, day), '2027-01-04 10:00'))",
+                "day = '9999-12-31 23:59:59'",
                 "whole_of(cut, '') = 3",
                 "SELECT * FROM (WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT cut FROM r, t WHERE x < 2) FROM r)",
                 "day = noon",
@@ -121,6 +127,21 @@ class ComparedTextsTest {
             """)
     void sqlThatRunsAsItIsWrittenHasTheSameGuards(String query, String message, @TempDir Path out) {
         assertBothFail(pipeline(query), message, out);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "from_json(to_json([noon || ':00 PM', noon]), '[\"TIMESTAMP\"]')",
+                "json_transform(json_object('at', noon || ':00 PM', 'k', k), '{\"at\": \"TIMESTAMP\", \"k\": \"INTEGER\"}').at",
+                "TRY_CAST([noon || ':00 PM', noon] AS TIMESTAMP[])",
+                "TRY([noon || ':00 PM']::TIMESTAMP[])",
+                "TRY_CAST((SELECT [noon || ':00 PM']) AS TIMESTAMP[])",
+                "times_in(to_json([noon || ':00 PM', noon]))",
+                "TRY_CAST(to_json({day: '04/01/2' || k}) AS STRUCT(day DATE))"
+            })
+    void theReferenceTooGivesNullForANestedTimeThatIsNotWhole(String query) {
+        engine.check(pipeline(query), InProcess.OPTIONS);
     }
 
     private static void assertBothFail(String sql, String message, Path out) {
@@ -147,6 +168,11 @@ class ComparedTextsTest {
                 "SELECT whole::BIGINT AS n, n + 1, unnest([whole])::BIGINT, (random() * 0)::BIGINT, x FROM t, (SELECT whole::BIGINT AS x)",
                 "SELECT whole::BIGINT, TRY_CAST(id AS BIGINT), to_json(k)::BIGINT, (k > 1)::BIGINT, lag(k, 1::BIGINT) OVER () FROM t",
                 "SELECT whole = 3, trim(whole) IN (k, 4), whole::JSON = 3, (SELECT whole) = k FROM t LIMIT 100 PERCENT",
+                "SELECT coalesce(nullif(day, day), '9999-12-31 23:59:59'), if(k = 0, day, '2999-12-31 23:59:59') FROM t",
+                "SELECT coalesce(day, '9999-12-31T23:59:59'), lead(day, 1, '9999-12-31 23:59:59') OVER () FROM t LIMIT 100 PERCENT",
+                "date_diff('day', day, '2027-01-05 10:00') + datediff('MONTH', '2026-12-31 23:00', day)",
+                "day BETWEEN day AND coalesce(nullif(day, day), '2027-01-04 23:59:59') AND day <= least(day, '2027-01-04 10:00')",
+                "year(greatest(day, '2028-01-04 10:00')) + extract(month FROM CASE WHEN k = 0 THEN day ELSE '2027-03-04 10:00' END)",
                 "is_three(whole) AND id_of(whole) = 3",
                 "day_of(noon) = day AND day_of(noon, 0) = day AND whole_of(cut) = 3",
                 "SELECT coalesce(k, '3.0'), greatest(day, getvariable('day')), [k] = '[3]', lag(k, 1, whole) OVER () FROM t",

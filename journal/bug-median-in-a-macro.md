@@ -1,0 +1,10 @@
+# A DECIMAL `median` in a macro had another last digit than in DuckDB 1.5.1
+
+- **Found by** the developer (a model) who [rewrote such calls in statements](bug-results-differ-from-duckdb.md).
+- **Cause.** Macros were left alone, because one that is called with `OVER` must have just one aggregate, and the rewritten call has three.
+- **Fix.** Such a macro gets a rewritten twin. A statement whose plan has a call that differs uses the twins, except before `OVER`. That also mends `concat_ws` of a list in a macro. `list_mad` and `list_aggregate(x, 'median')` are rewritten too.
+- **Test.** `AsReleasedTest.soIsOneInAMacro`. On the old code it stopped at a second bug: `FROM 'name.parquet'` in a macro failed with a permission error, since `FileReads` did not parse macros. It now parses each body.
+- **Cost.** As in a statement, a quantile of a wide DECIMAL is computed twice. An unaliased `median` in a table macro has another name inside the calling statement.
+
+Left: `x.median()`, a macro before `OVER`, and `PIVOT`. One aggregate cannot do, since the result's type is needed outside it and only a second aggregate can supply that.
+Rewriting the bound plan would reach all three, but not the reference run or a statement that runs whole, so `compare` would report sound runs.
