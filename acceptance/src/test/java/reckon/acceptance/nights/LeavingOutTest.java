@@ -162,6 +162,10 @@ class LeavingOutTest {
             strings = {
                 "id, seen FROM $e ANTI JOIN (FROM $b WHERE seen >= DATE '2027-02-01') USING (id)",
                 "id, seen FROM $e e WHERE NOT EXISTS (FROM $b b WHERE b.id = e.id AND b.seen > e.seen)",
+                "id, e.seen FROM $e e LEFT JOIN (FROM $b WHERE seen >= DATE '2027-02-01') b USING (id) GROUP BY ALL HAVING count(b.id) = 0",
+                "id, seen FROM $e e WHERE seen IS DISTINCT FROM (SELECT max(seen) FROM (FROM $b WHERE seen >= DATE '2027-02-01') b WHERE b.id = e.id)",
+                "id, e.seen FROM $e e LEFT JOIN (FROM $b WHERE seen >= DATE '2027-02-01') b USING (id) WHERE b.id IS NULL OR e.seen <> b.seen",
+                "id, seen FROM (SELECT id, if(id < 0, seen, NULL) AS seen FROM $e) ANTI JOIN $b USING (id, seen)",
                 "id + 100000 AS id, seen FROM $e e WHERE e.id NOT IN (SELECT id FROM $b)"
             })
     void andOneWhoseWindowOrKeysMissWhatItBilled(String rows) {
@@ -180,6 +184,44 @@ class LeavingOutTest {
                         .list())
                 .containsExactlyInAnyOrder("billed", "_run.json");
         office.publish("third", sql, "again", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true                     | $new UNION ALL SELECT id, day, (amount - so_far)::BIGINT FROM $o JOIN earlier USING (id) WHERE amount <> so_far
+            day >= DATE '2027-01-01' | $new UNION ALL SELECT id, day, (amount - so_far)::BIGINT FROM $o JOIN earlier USING (id) WHERE amount <> so_far
+            day >= DATE '2027-01-01' | SELECT id, day, (amount - coalesce(so_far, 0))::BIGINT AS amount FROM $o o LEFT JOIN earlier USING (id) WHERE o.amount > coalesce(so_far, 0)
+            true                     | FROM $o o WHERE id NOT IN (SELECT id FROM earlier) OR amount <> (SELECT max(so_far) FROM earlier e WHERE e.id = o.id)
+            """)
+    void butAnAdjustmentBesideNewRowsIsNoMiss(String window, String rows) {
+        String sql = ("""
+                CREATE VIEW earlier AS SELECT id, sum(amount) AS so_far
+                FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', day: 'DATE', amount: 'BIGINT'})
+                %s GROUP BY id;
+                CREATE TABLE report AS $new;
+                """.formatted(window.equals("true") ? "" : "WHERE " + window) + numbered(rows))
+                .replace("$new", "SELECT id, day, amount FROM $o ANTI JOIN earlier USING (id)")
+                .replace("$o ", "'orders.parquet' ");
+        String orders =
+                "SELECT range AS id, DATE '2027-01-04' AS day, if(id = 7, %d, 100)::BIGINT AS amount FROM range(%d)";
+        office.write("orders.parquet", orders.formatted(100, 50));
+        office.publish("first", sql);
+        office.write("orders.parquet", orders.formatted(200, 51));
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .map(row -> row.split(",")[0])
+                .containsExactlyInAnyOrder("7", "50");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"e.id = b.id AND e.leg = b.leg", "e.id = b.id AND e.leg IS NOT DISTINCT FROM b.leg"})
+    void norIsANewRowWithANullInItsKey(String keys) {
+        String sql = numbered("""
+                SELECT id, leg FROM (SELECT id, nullif(id % 2, 0) AS leg FROM 'events/*.parquet') e
+                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT'}) b ON\s""" + keys);
+        office.publish("first", sql);
+        office.deliver(2000);
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .hasSize(2000);
     }
 
     @Test

@@ -44,7 +44,7 @@ final class Balances {
     boolean showsUnbilled(Expr.Compare test, Predicate<Expr> isEarlier) {
         List<Expr> sides = variablesAmong(List.of(test.left(), test.right()));
         boolean equal = test.comparison() == Expr.Comparison.EQUAL || test.comparison() == Expr.Comparison.NOT_DISTINCT;
-        if (sides.size() == 1 && coreOf(sides.getFirst()) instanceof Expr.Ref ref && counts.contains(ref.column())) {
+        if (testsACount(test)) {
             Expr other = sides.getFirst().equals(test.left()) ? test.right() : test.left();
             return equal && isZero(other) && isEarlier.test(sides.getFirst());
         }
@@ -61,6 +61,11 @@ final class Balances {
                 || test.comparison() == Expr.Comparison.NOT_EQUAL
                 || test.comparison() == Expr.Comparison.DISTINCT;
         return beyond && isPublishedAs(tonight.getFirst(), earlier.getFirst());
+    }
+
+    boolean testsACount(Expr.Compare test) {
+        List<Expr> sides = variablesAmong(List.of(test.left(), test.right()));
+        return sides.size() == 1 && coreOf(sides.getFirst()) instanceof Expr.Ref ref && counts.contains(ref.column());
     }
 
     /** Whether it is an aggregate without a default. */

@@ -1,16 +1,15 @@
 package reckon.planner.rewrite;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -26,32 +25,37 @@ import reckon.plan.Type;
 /**
  * Makes a pipeline that leaves out its bills tell whether that has worked. It gets one more output, which is never published. That
  * has a row if its table repeats a row of its earlier ones in every column by which it looks them up, so that a window of dates
- * or a key has missed it. A pipeline that looks up all of them by just what it writes cannot miss one, and keeps its plan.
+ * or a key has missed it. A pipeline that looks up all of them by the one column that it writes keeps its plan.
  */
 public final class BilledAgain {
     /** No pipeline can give a table this name. */
     public static final String TABLE = "(billed again)";
 
-    private final Pipeline pipeline;
+    private final Step table;
     private final int source;
-    /** The source's fields that each column is computed from. */
-    private final Map<Column, Set<String>> fields = new HashMap<>();
-    /** What the columns that are mere copies were copied from. */
-    private final Map<Column, Column> originals = new HashMap<>();
+    private final Lookups lookups;
+    /** Whether the table's rows were compared with earlier amounts: a row that was found may then well be billed again. */
+    private final boolean isCompared;
+    /** The fields that the lookups test, with their types. */
+    private final Map<String, Type> tested = new LinkedHashMap<>();
+    /** The table's columns for those. */
+    private final Map<String, Column> written = new HashMap<>();
 
-    private final Set<Column> scanned = new HashSet<>();
-    private final Set<String> stepsOfSourceAlone = new HashSet<>();
-    private final Set<String> tested = new HashSet<>();
-    private final List<Rel.JoinKey> keys = new ArrayList<>();
-    private boolean hasCondition;
-    private boolean hasAntiJoin;
-
-    private BilledAgain(Pipeline pipeline, int source) {
-        this.pipeline = pipeline;
+    private BilledAgain(Pipeline pipeline, Step table, int source, LeavesOutBilled.Proof proof) {
+        this.table = table;
         this.source = source;
-        for (Step step : DropUnreadViews.keptSteps(pipeline)) {
-            if (visit(step.body())) {
-                stepsOfSourceAlone.add(step.name());
+        List<Step> steps = stepsUpTo(table, pipeline);
+        lookups = new Lookups(steps, source);
+        isCompared = steps.stream()
+                .anyMatch(step ->
+                        proof.compared().getOrDefault(step.name(), Set.of()).contains(source));
+        List<String> numbered = NumberedColumns.of(pipeline).getOrDefault(table.name(), List.of());
+        for (var field : pipeline.sources().get(source).fields()) {
+            if (lookups.tests(field.name())) {
+                tested.put(field.name(), field.type());
+                table.body().columns().stream()
+                        .filter(own -> own.name().equalsIgnoreCase(field.name()) && !numbered.contains(own.name()))
+                        .forEach(own -> written.put(field.name(), own));
             }
         }
     }
@@ -65,13 +69,11 @@ public final class BilledAgain {
             Pipeline bound, Pipeline extended, LeavesOutBilled.Proof proof, BiPredicate<Integer, String> hasTable) {
         ColumnFactory columns = new ColumnFactory(extended.nextColumnId());
         List<Rel> repeats = new ArrayList<>();
-        for (Step table : extended.steps()) {
+        for (Step table : bound.steps()) {
             for (int source : proof.thinning().getOrDefault(table.name(), List.of())) {
                 if (hasTable.test(source, table.name())
                         && bound.sources().get(source).rows() > 0) {
-                    new BilledAgain(bound, source)
-                            .repeatsIn(table, proof.compared().contains(source), columns)
-                            .ifPresent(repeats::add);
+                    new BilledAgain(bound, table, source, proof).count(columns).ifPresent(repeats::add);
                 }
             }
         }
@@ -86,40 +88,47 @@ public final class BilledAgain {
         return new Pipeline(extended.sources(), Lists.join(extended.steps(), List.of(output)), columns.nextId());
     }
 
-    /** @param isCompared whether it is compared with tonight's amounts: a difference may well be billed twice */
-    private Optional<Rel> repeatsIn(Step table, boolean isCompared, ColumnFactory columns) {
-        List<String> numbered = NumberedColumns.of(pipeline).getOrDefault(table.name(), List.of());
-        Map<String, Column> written = new HashMap<>();
-        List<Column> compared = new ArrayList<>();
-        for (var field : pipeline.sources().get(source).fields()) {
-            if (tested.contains(field.name())) {
-                table.body().columns().stream()
-                        .filter(own -> own.name().equalsIgnoreCase(field.name()) && !numbered.contains(own.name()))
-                        .forEach(own -> written.put(field.name(), own));
-                compared.add(columns.create(field.name(), field.type()));
+    private static List<Step> stepsUpTo(Step table, Pipeline pipeline) {
+        Set<String> read = new HashSet<>(Set.of(table.name()));
+        List<Step> steps = new ArrayList<>();
+        for (Step step : pipeline.steps().reversed()) {
+            if (read.contains(step.name())) {
+                steps.add(step);
+                Rels.readSteps(step.body()).forEach(read::add);
             }
         }
-        if (keys.isEmpty()
-                || (isCompared && !hasAntiJoin)
-                || written.size() < tested.size()
-                || (!hasCondition && keys.stream().allMatch(key -> isWrittenAsItIs(key, written)))) {
+        return steps.reversed();
+    }
+
+    private Optional<Rel> count(ColumnFactory columns) {
+        if (lookups.keyFields().isEmpty() || written.size() < tested.size()) {
+            return Optional.empty();
+        }
+        Map<String, Column> fields = new LinkedHashMap<>();
+        tested.forEach((name, type) -> fields.put(name, columns.create(name, type)));
+        List<Expr> missable = missable(fields);
+        if (missable.isEmpty()) {
             return Optional.empty();
         }
         List<Column> origins = table.body().columns();
         List<Column> read = Lists.map(origins, columns::copy);
         List<Assignment> cast = new ArrayList<>();
         List<Rel.JoinKey> equal = new ArrayList<>();
-        for (Column field : compared) {
+        for (Column field : fields.values()) {
             Column own = read.get(origins.indexOf(written.get(field.name())));
             Column value = columns.copy(field);
             cast.add(new Assignment(
                     value, own.type().equals(field.type()) ? own.ref() : new Expr.Cast(own.ref(), field.type(), true)));
-            equal.add(new Rel.JoinKey(value, field, false));
+            equal.add(new Rel.JoinKey(value, field, true));
         }
+        // Nothing says that two rows without any key are the same.
+        Expr hasKey = new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())));
         Rel both = new Rel.Join(
                 Rel.JoinKind.SEMI,
                 new Rel.Project(new Rel.Read(table.name(), read, origins), cast),
-                new Rel.Scan(source, compared),
+                new Rel.Filter(
+                        new Rel.Scan(source, List.copyOf(fields.values())),
+                        missable.contains(Expr.Literal.TRUE) ? hasKey : Expr.and(List.of(hasKey, Expr.or(missable)))),
                 equal,
                 Expr.Literal.TRUE,
                 null);
@@ -127,77 +136,21 @@ public final class BilledAgain {
                 both, List.of(), List.of(AggregateCall.of(columns.create("repeats", Type.BIGINT), "count_star"))));
     }
 
-    private boolean isWrittenAsItIs(Rel.JoinKey key, Map<String, Column> written) {
-        Column field = originalOf(key.right());
-        Column own = written.get(field.name());
-        return scanned.contains(field) && own != null && originalOf(own).equals(originalOf(key.left()));
-    }
-
-    /** Returns whether the operator's rows are made from the source alone. */
-    private boolean visit(Rel rel) {
-        List<Boolean> inputs = rel.inputs().stream().map(this::visit).toList();
-        boolean alone = !inputs.isEmpty() && !inputs.contains(false);
-        switch (rel) {
-            case Rel.Scan scan
-            when scan.source() == source -> {
-                scanned.addAll(scan.columns());
-                scan.columns().forEach(column -> fields.put(column, Set.of(column.name())));
-                return true;
-            }
-            case Rel.Read read -> {
-                read.assignments().forEach(this::define);
-                return stepsOfSourceAlone.contains(read.step());
-            }
-            case Rel.Project project -> project.assignments().forEach(this::define);
-            case Rel.Aggregate aggregate ->
-                aggregate.calls().forEach(call -> fields.put(call.result(), fieldsIn(call.arguments().stream())));
-            case Rel.Union union ->
-                union.columns()
-                        .forEach(column -> fields.put(
-                                column,
-                                fieldsIn(union.branches().stream()
-                                        .map(branch -> branch.columns()
-                                                .get(union.columns().indexOf(column))
-                                                .ref()))));
-            case Rel.Filter filter when alone -> test(filter.predicate());
-            case Rel.Join join -> visitJoin(join);
-            default -> {}
+    /** Tests for the earlier rows which the table can repeat, but only if a lookup has missed them. */
+    private List<Expr> missable(Map<String, Column> fields) {
+        if (!isCompared && !lookups.searchesAllFor(written)) {
+            return List.of(Expr.Literal.TRUE);
         }
-        return alone;
+        return Lists.join(
+                lookups.hidden(name -> Objects.requireNonNull(fields.get(name))).stream()
+                        .toList(),
+                nullTests(fields, lookups.partsOfKeys()));
     }
 
-    private void visitJoin(Rel.Join join) {
-        for (Rel.JoinKey key : join.keys()) {
-            Set<String> names = fieldsIn(Stream.of(key.equality()));
-            if (!names.isEmpty()) {
-                tested.addAll(names);
-                keys.add(key);
-                hasAntiJoin |= join.kind() == Rel.JoinKind.ANTI || join.kind() == Rel.JoinKind.MARK;
-            }
-        }
-        test(join.condition());
-    }
-
-    private void test(Expr predicate) {
-        Set<String> names = fieldsIn(Stream.of(predicate));
-        tested.addAll(names);
-        hasCondition |= !names.isEmpty();
-    }
-
-    private void define(Assignment assignment) {
-        fields.put(assignment.column(), fieldsIn(Stream.of(assignment.value())));
-        if (assignment.value() instanceof Expr.Ref ref) {
-            originals.put(assignment.column(), originalOf(ref.column()));
-        }
-    }
-
-    private Column originalOf(Column column) {
-        return originals.getOrDefault(column, column);
-    }
-
-    private Set<String> fieldsIn(Stream<Expr> values) {
-        return values.flatMap(value -> value.reads().stream())
-                .flatMap(column -> fields.getOrDefault(column, Set.of()).stream())
-                .collect(toSet());
+    private static List<Expr> nullTests(Map<String, Column> fields, Set<String> names) {
+        return fields.values().stream()
+                .filter(field -> names.contains(field.name()))
+                .<Expr>map(field -> new Expr.IsNull(field.ref()))
+                .toList();
     }
 }

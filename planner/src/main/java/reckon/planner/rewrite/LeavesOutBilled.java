@@ -29,9 +29,10 @@ public final class LeavesOutBilled {
      * @param ways for each way to the numbers, or else to one output, the indexes of the sources that thin it out; empty
      *     without a proof
      * @param thinning for each output, the sources that thin out all of its rows
-     * @param compared the sources whose values are compared with tonight's
+     * @param compared for each step, the sources whose values are compared with tonight's
      */
-    public record Proof(List<List<Integer>> ways, Map<String, List<Integer>> thinning, Set<Integer> compared) {}
+    public record Proof(
+            List<List<Integer>> ways, Map<String, List<Integer>> thinning, Map<String, Set<Integer>> compared) {}
 
     /**
      * @param ways for each by which rows get here, the published sources that have thinned them out
@@ -91,7 +92,7 @@ public final class LeavesOutBilled {
     /** @param hasTable whether a source would show this output of the pipeline to a later run */
     public static Proof in(Pipeline pipeline, BiPredicate<Integer, String> hasTable) {
         if (pipeline.sources().stream().noneMatch(source -> source.spec().published())) {
-            return new Proof(List.of(), Map.of(), Set.of());
+            return new Proof(List.of(), Map.of(), Map.of());
         }
         List<Pipeline.Step> kept = DropUnreadViews.keptSteps(pipeline);
         Set<String> listing = new BilledTables(kept).names();
@@ -104,7 +105,12 @@ public final class LeavesOutBilled {
                 source -> outputs.stream().noneMatch(table -> hasTable.test(source, table))
                         || listing.stream().anyMatch(table -> hasTable.test(source, table)),
                 new Balances(kept));
-        kept.forEach(step -> walk.steps.put(step.name(), walk.visit(step.body())));
+        Map<String, Set<Integer>> compared = new HashMap<>();
+        for (Pipeline.Step step : kept) {
+            walk.steps.put(step.name(), walk.visit(step.body()));
+            compared.put(step.name(), Set.copyOf(walk.compared));
+            walk.compared.clear();
+        }
         Stream<Set<SortedSet<Integer>>> ends = walk.numbered.isEmpty()
                 ? outputs.stream().map(table -> Objects.requireNonNull(walk.steps.get(table)).ways)
                 : Stream.of(walk.numbered);
@@ -124,7 +130,7 @@ public final class LeavesOutBilled {
                             .filter(source -> !ways.isEmpty() && ways.stream().allMatch(way -> way.contains(source)))
                             .toList());
         }
-        return new Proof(proven, thinning, walk.compared);
+        return new Proof(proven, thinning, compared);
     }
 
     private Flow visit(Rel rel) {
@@ -226,14 +232,14 @@ public final class LeavesOutBilled {
                 balances.showsUnbilled(test, value -> !sourcesOf(List.of(value)).isEmpty());
             default -> false;
         };
-        if (drops && predicate instanceof Expr.Compare) {
+        if (drops && predicate instanceof Expr.Compare test && !balances.testsACount(test)) {
             compared.addAll(sourcesOf(List.of(predicate)));
         }
         return drops ? sourcesOf(List.of(predicate)) : terms.stream().reduce(Set.of(), LeavesOutBilled::both);
     }
 
     /** Old bills may be dropped by their dates. Any other test may drop the very rows that were just billed. */
-    private static boolean keepsAPeriod(Expr test) {
+    static boolean keepsAPeriod(Expr test) {
         if (!(test instanceof Expr.Compare(Expr.Comparison comparison, Expr left, Expr right))) {
             return test instanceof Expr.Not(Expr.IsNull _);
         }

@@ -1,0 +1,54 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.nights.Office.numbered;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import reckon.acceptance.known.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** The known issues of pipelines that leave out their bills, and miss some. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("Office")
+@ExtendWith(Office.Opener.class)
+class UndecidableLookupsTest {
+    private final Office office;
+
+    UndecidableLookupsTest(Office office) {
+        this.office = office;
+    }
+
+    @Test
+    void aRowWithoutAnyKeyIsNotBilledAgain() {
+        isBilledAgain(
+                "a NULL matches no earlier row",
+                numbered("FROM (SELECT nullif(id, 7) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)"));
+    }
+
+    @Test
+    void norIsOneOutsideTheWindowOnATableOfAllRowsSeen() {
+        isBilledAgain(
+                "that table repeats rows either way",
+                "CREATE VIEW tonight AS SELECT id, seen FROM 'events/*.parquet';" + numbered("""
+                SELECT id FROM tonight ANTI JOIN (
+                    FROM read_parquet('published/$own-*/met/*.parquet', columns = {id: 'BIGINT', seen: 'TIMESTAMP'})
+                    WHERE seen >= DATE '2027-02-01') USING (id)""")
+                        + "CREATE TABLE met AS FROM tonight;");
+    }
+
+    private void isBilledAgain(String bug, String sql) {
+        office.deliver(0);
+        office.publish("first", sql);
+        office.write("events/late.parquet", Office.events(2000, 2003));
+        JsonNode run = office.submit("second", sql);
+        boolean refused = run.path("error").asString("").contains("already billed");
+        assertThat(refused || run.path("state").asString("").equals("published"))
+                .as(run::toString)
+                .isTrue();
+        ExpectedToFail.because(bug, () -> assertThat(refused).isTrue());
+    }
+}

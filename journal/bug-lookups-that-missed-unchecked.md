@@ -1,0 +1,22 @@
+# A NULL in a key, or a window beside a comparison, billed rows twice
+
+**Found by** an independent tester (a model), on 0.6.0 and 0.5.0.
+
+**How it showed.** With `ANTI JOIN ... USING (shipment, leg)`, the run for a late depot billed every shipment without a leg again. A window that missed earlier
+bills passed if the pipeline left them out by a count of 0 or by `amount <> billed`. All had exit 0.
+
+**Cause.** A lookup by just what is written was thought unable to miss, but NULL equals nothing. A compared source got no check at all, and a count is a comparison.
+
+**Fix.** The check's join takes NULLs for equal, and searches the earlier rows with a NULL in part of a key. A compared source is searched outside its windows.
+A count is no comparison of amounts. The keys of a correlated subquery are found in the filter above its cross join.
+
+**Wrong guess.** That the tester's correlated `count(*) = 0` was a hole in this check. It never counted as leaving out; it passed because its window's bound
+looked like a filter on a variable.
+
+**Left.** A row whose whole key is NULL. Two such rows of one amount are one shipment sent twice, or two shipments, and the earlier table says no more. The
+week's recipe fails the night for one. Also a window beside a table of all *seen* rows: a row that is too old to be billed is in that table too, so a repeat there
+proves no second bill, and to refuse it would stop such a pipeline every night. Both are in `UndecidableLookupsTest`.
+
+**Cost.** A pipeline with a key of several columns scans them once more in its earlier tables, for rows with a NULL. That was not timed.
+
+**Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, of which four new cases failed before, and `.norIsANewRowWithANullInItsKey`.
