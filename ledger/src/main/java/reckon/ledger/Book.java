@@ -265,6 +265,11 @@ final class Book implements LedgerView {
     }
 
     @Override
+    public List<String> ledgerIds() {
+        return List.copyOf(ledgerIds);
+    }
+
+    @Override
     public long appliedIndex() {
         return appliedIndex;
     }

@@ -15,6 +15,9 @@ public interface LedgerView {
     /** Empty until the first leader has chosen one. */
     String ledgerId();
 
+    /** Every id that it has had, the present one last. */
+    List<String> ledgerIds();
+
     /** The number of the last decision that changed it. */
     long appliedIndex();
 

@@ -63,7 +63,9 @@ final class Joining {
         known.addAll(own.members());
         List<Answer> answers =
                 askAll(links, List.copyOf(known), new Question(Wish.JOIN, own)).join();
-        List<Report> reports = node.gate().absentees().learnFrom(reportsOf(own, answers));
+        // A leader that answers for a majority is superseded by nothing that this member's folder holds.
+        boolean isLed = answers.stream().anyMatch(answer -> answer.leave() != Leave.NONE);
+        List<Report> reports = node.gate().absentees().learnFrom(reportsOf(isLed ? own.withoutLog() : own, answers));
         for (Answer answer : answers) {
             if (answer.leave() == Leave.GRANTED) {
                 return joinUnder(answer.report(), own);
@@ -86,6 +88,10 @@ final class Joining {
             case Decision.Join _ -> {
                 node.gate().open();
                 yield VOTING;
+            }
+            case Decision.GiveWay(Report kept) -> {
+                better = kept;
+                yield CATCHING_UP;
             }
             case Decision.Wait _ -> new Standing(Phase.WAITING, "Waiting for the others to commit an entry");
             case Decision.Blocked(String reason) -> blocked(reason);

@@ -133,7 +133,7 @@ final class RaftNode implements AutoCloseable {
                 last == null && !founder,
                 last == null ? -1 : last.getTerm(),
                 last == null ? -1 : last.getIndex(),
-                machine.read(view -> view.ledgerId()),
+                machine.read(view -> view.ledgerIds()),
                 members(),
                 membersOf(division.getRaftConf().getPreviousPeers()),
                 gate.absentees().ids());

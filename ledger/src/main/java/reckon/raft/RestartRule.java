@@ -24,6 +24,9 @@ final class RestartRule {
         /** Others go first, and their leader lets this member in. */
         record Wait() implements Decision {}
 
+        /** This member's ledger is given up for that of another. */
+        record GiveWay(Report better) implements Decision {}
+
         record Blocked(String reason) implements Decision {}
     }
 
@@ -51,6 +54,11 @@ final class RestartRule {
         if (reports.size() < (forced ? majority : members.size())) {
             return new Decision.Blocked(unreachable(members, reports));
         }
+        List<Report> ledgers =
+                reports.stream().filter(one -> !one.ledgerId().isEmpty()).toList();
+        if (ledgers.stream().map(Report::ledgerId).distinct().count() > 1) {
+            return amongRivals(self, ledgers, forced);
+        }
         if (!forced && reports.stream().filter(Report::lost).count() > members.size() - majority) {
             return new Decision.Blocked(tooManyLost(reports));
         }
@@ -69,6 +77,29 @@ final class RestartRule {
             }
         }
         return joined.contains(self) ? new Decision.Join() : new Decision.Wait();
+    }
+
+    /**
+     * Raft would take their logs for one. Nothing shows which came later, but the warehouse does, and the one that is
+     * kept catches up from there.
+     */
+    private static Decision amongRivals(Member self, List<Report> ledgers, boolean forced) {
+        if (!forced) {
+            return new Decision.Blocked(
+                    "The folders of %s hold different ledgers, since one has missed a recovery. Run '%s' to go on from one of them and from the warehouse."
+                            .formatted(
+                                    ledgers.stream().map(one -> one.member().id()).sorted().collect(joining(", ")),
+                                    RECOVERY));
+        }
+        Report kept = Collections.max(
+                ledgers,
+                Comparator.comparing(Report::joined)
+                        .thenComparingInt(one -> one.ledgerIds().size())
+                        .thenComparing(Report.BY_LOG)
+                        .thenComparing(Report::ledgerId));
+        return ledgers.stream().anyMatch(one -> one.member().equals(self) && !one.ledgerId().equals(kept.ledgerId()))
+                ? new Decision.GiveWay(kept)
+                : new Decision.Wait();
     }
 
     /** In the middle of a replacement an election needs a majority of the former members too. */
@@ -90,8 +121,11 @@ final class RestartRule {
         return !withoutSuperseded(reports).contains(own);
     }
 
-    /** A member that missed a recovery may hold a higher log, of a history that the majority has left behind. */
-    private static List<Report> withoutSuperseded(List<Report> reports) {
+    /** A member that missed a recovery may hold a higher log, of a history that a later ledger or the majority has left behind. */
+    private static List<Report> withoutSuperseded(List<Report> all) {
+        List<Report> reports = all.stream()
+                .map(one -> all.stream().anyMatch(other -> other.follows(one)) ? one.withoutLog() : one)
+                .toList();
         String agreed = reports.stream()
                 .filter(one -> !one.ledgerId().isEmpty())
                 .filter(one -> countOf(one.ledgerId(), reports) > one.members().size() / 2)

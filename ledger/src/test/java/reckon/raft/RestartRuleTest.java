@@ -61,8 +61,8 @@ class RestartRuleTest {
         List<Member> all = members(4);
         List<Member> former = all.subList(0, 3);
         List<Member> next = all.subList(1, 4);
-        Report newcomer = new Report(all.get(3), false, false, 1, 9, "id", next, former, List.of());
-        Report leader = new Report(all.get(2), true, false, 1, 9, "id", next, former, List.of());
+        Report newcomer = new Report(all.get(3), false, false, 1, 9, List.of("id"), next, former, List.of());
+        Report leader = new Report(all.get(2), true, false, 1, 9, List.of("id"), next, former, List.of());
         Report lagging = report(all.get(1), false, 8, "id", former);
         assertThat(RestartRule.decide(lagging.member(), List.of(lagging, leader, newcomer), false))
                 .isInstanceOf(Decision.Join.class);
@@ -113,7 +113,7 @@ class RestartRuleTest {
                 last < 0,
                 last < 0 ? -1 : 1,
                 last,
-                last < 0 ? "" : ledgerId,
+                last < 0 ? List.of() : List.of(ledgerId),
                 members,
                 List.of(),
                 List.of());

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 
@@ -129,6 +131,34 @@ class RestartTest {
         try (Stream<Path> kept = Files.list(cluster.folder(leader))) {
             assertThat(kept).anyMatch(path -> path.getFileName().toString().startsWith("superseded-"));
         }
+    }
+
+    /** With a third member whose folder is empty, neither ledger has a majority. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void memberThatMissedARecoveryNeverJoinsWithItsOwnLedger(boolean recoveredFromALog) throws Exception {
+        cluster.stop(leader, first, second);
+        cluster.wipe(first);
+        if (!recoveredFromALog) {
+            cluster.wipe(second);
+        }
+        cluster.start(first, second);
+        cluster.running.get(second).recover().join();
+        cluster.awaitVoting();
+        cluster.commit(new Command.StartSeries("late", 2));
+        Map<String, Long> recovered = cluster.leader().read(LedgerView::series);
+        cluster.assertSeriesEverywhere(recovered);
+
+        cluster.stop(first, second);
+        cluster.wipe(first);
+        cluster.start(leader, first, second);
+        awaitDetail(second, RestartRule.RECOVERY, recoveredFromALog ? "are empty" : "different ledgers");
+        assertThat(cluster.terms).isEmpty();
+        cluster.running.get(second).recover().join();
+        cluster.awaitVoting();
+        cluster.assertSeriesEverywhere(recoveredFromALog ? BOTH : cluster.leader().read(LedgerView::series));
+        assertThat(cluster.running.values().stream().map(member -> member.read(LedgerView::ledgerId)))
+                .containsOnly(cluster.leader().read(LedgerView::ledgerId));
     }
 
     @Test
