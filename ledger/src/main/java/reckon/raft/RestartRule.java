@@ -88,7 +88,10 @@ final class RestartRule {
             return new Decision.Blocked(
                     "The folders of %s hold different ledgers, since one has missed a recovery. Run '%s' to go on from one of them and from the warehouse."
                             .formatted(
-                                    ledgers.stream().map(one -> one.member().id()).sorted().collect(joining(", ")),
+                                    ledgers.stream()
+                                            .map(one -> one.member().id())
+                                            .sorted()
+                                            .collect(joining(", ")),
                                     RECOVERY));
         }
         Report kept = Collections.max(
@@ -97,7 +100,9 @@ final class RestartRule {
                         .thenComparingInt(one -> one.ledgerIds().size())
                         .thenComparing(Report.BY_LOG)
                         .thenComparing(Report::ledgerId));
-        return ledgers.stream().anyMatch(one -> one.member().equals(self) && !one.ledgerId().equals(kept.ledgerId()))
+        return ledgers.stream()
+                        .anyMatch(one ->
+                                one.member().equals(self) && !one.ledgerId().equals(kept.ledgerId()))
                 ? new Decision.GiveWay(kept)
                 : new Decision.Wait();
     }

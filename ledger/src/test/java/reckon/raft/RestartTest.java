@@ -156,7 +156,8 @@ class RestartTest {
         assertThat(cluster.terms).isEmpty();
         cluster.running.get(second).recover().join();
         cluster.awaitVoting();
-        cluster.assertSeriesEverywhere(recoveredFromALog ? BOTH : cluster.leader().read(LedgerView::series));
+        cluster.assertSeriesEverywhere(
+                recoveredFromALog ? BOTH : cluster.leader().read(LedgerView::series));
         assertThat(cluster.running.values().stream().map(member -> member.read(LedgerView::ledgerId)))
                 .containsOnly(cluster.leader().read(LedgerView::ledgerId));
     }

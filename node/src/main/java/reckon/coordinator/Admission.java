@@ -91,8 +91,17 @@ final class Admission {
         try {
             return admit(ticket);
         } catch (RunStandsException e) {
-            return attachUnplanned(ticket).orElseThrow(() -> e);
+            return attachUnplanned(ticket).or(() -> attachUnbound(ticket, e)).orElseThrow(() -> e);
         }
+    }
+
+    private Optional<Run> attachUnbound(Ticket ticket, RunStandsException failure) {
+        boolean isUnbound = failure.getCause() instanceof ReckonException cause
+                && cause.getCause() instanceof ReckonException binding
+                && binding.kind() == ReckonException.Kind.USAGE;
+        Optional<Run> run = isUnbound ? RetiredReads.repeatedBy(ticket.submission, services) : Optional.empty();
+        run.ifPresent(this::requireWhole);
+        return run;
     }
 
     private Run admit(Ticket ticket) {
@@ -174,7 +183,7 @@ final class Admission {
         }
     }
 
-    /** A file that is gone or damaged is the answer. A store that is away is no news of the run. */
+    /** A file that is gone or damaged is the answer. A store that is away, or refuses, is no news of the run. */
     private void requireWhole(Run run) {
         if (run.state() != Run.State.PUBLISHED) {
             return;
@@ -185,7 +194,7 @@ final class Admission {
                 return run;
             });
         } catch (ReckonException e) {
-            throw e.kind() == ReckonException.Kind.TRANSIENT ? notComparable(run, e) : e;
+            throw e.kind() == ReckonException.Kind.TRANSIENT || StoreRefusal.caused(e) ? notComparable(run, e) : e;
         }
     }
 

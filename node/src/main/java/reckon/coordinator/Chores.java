@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
+import reckon.plan.ReckonException;
 
 /** Does, for one term, what the ledger shows to be due. What one leader leaves undone, the next finds due. */
 final class Chores {
@@ -62,6 +63,10 @@ final class Chores {
             chore.perform(run);
         } catch (RuntimeException e) {
             LOG.warn("Work on run {} will be tried again: {}", run.key(), e.toString());
+            if (e instanceof ReckonException) {
+                // If it does not, status says so and the leadership is handed over.
+                var _ = publisher.takesWrites();
+            }
             LockSupport.parkNanos(RETRY.toNanos());
         } finally {
             underWay.remove(run.id());

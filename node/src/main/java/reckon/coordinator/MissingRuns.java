@@ -53,6 +53,7 @@ final class MissingRuns {
         Set<String> present = contents.receipts().stream().map(Receipt::runId).collect(toSet());
         List<String> missing = runs.stream()
                 .filter(run -> hasFiles(run) && !present.contains(run.id()))
+                .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
                 .map(Run::key)
                 .toList();
         keys = missing;

@@ -41,6 +41,9 @@ final class Publisher implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
+    /** A refusal of some requests alone leads to no handover, and must not hold a run for ever. */
+    private static final Duration LONGEST_REFUSAL = Duration.ofSeconds(90);
+
     private static final Duration LONGEST_READ = Duration.ofDays(1);
     private static final Duration LONGEST_ENTRY = Duration.ofSeconds(5);
     private static final Duration LONGEST_FIRST_LOOK = Duration.ofSeconds(5);
@@ -211,6 +214,7 @@ final class Publisher implements AutoCloseable {
      */
     Optional<List<OutputFile>> confirm(String runId, List<OutputFile> files) {
         AtomicReference<List<OutputFile>> missing = new AtomicReference<>();
+        long giveUp = System.nanoTime() + LONGEST_REFUSAL.toNanos();
         while (missing.get() == null
                 && !isClosed()
                 && majority.read(view -> view.execution(runId)).isPresent()) {
@@ -221,7 +225,8 @@ final class Publisher implements AutoCloseable {
                     }
                 });
             } catch (ReckonException e) {
-                if (e.kind() == ReckonException.Kind.DATA) {
+                if (e.kind() == ReckonException.Kind.DATA
+                        && (!StoreRefusal.caused(e) || System.nanoTime() - giveUp > 0)) {
                     throw e;
                 }
                 onFailure(e);
@@ -237,30 +242,26 @@ final class Publisher implements AutoCloseable {
     }
 
     /**
-     * Does a part of a commit that writes to the warehouse. If that hangs, or takes no writes from this machine, the failure
+     * Does a part of a commit that writes to the warehouse. If that hangs, or turns this machine away, the failure
      * is a passing one, since the leadership goes to a coordinator that may do better.
      */
     <T extends @Nullable Object> T writing(Supplier<T> work) {
         List<T> result = new ArrayList<>();
         hangs.watch(() -> {
-            for (int tries = 1; result.isEmpty(); tries++) {
-                try {
-                    result.add(work.get());
-                } catch (ReckonException e) {
-                    if (e.kind() != ReckonException.Kind.DISK_FULL && !takesWrites()) {
-                        throw new ReckonException(ReckonException.Kind.TRANSIENT, e.getMessage(), e);
-                    }
-                    // The store's refusals may have ended just now. A verdict on the input has no cause behind it.
-                    if (tries > 1 || e.kind() != ReckonException.Kind.DATA || e.getCause() == null) {
-                        throw e;
-                    }
+            try {
+                result.add(work.get());
+            } catch (ReckonException e) {
+                if (e.kind() != ReckonException.Kind.DISK_FULL && (!takesWrites() || StoreRefusal.caused(e))) {
+                    throw new ReckonException(ReckonException.Kind.TRANSIENT, e.getMessage(), e);
                 }
+                throw e;
             }
         });
         return result.getFirst();
     }
 
-    private boolean takesWrites() {
+    /** Blocks. */
+    boolean takesWrites() {
         try {
             custody.tryWrite();
             return true;

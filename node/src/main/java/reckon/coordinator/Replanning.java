@@ -19,6 +19,9 @@ final class Replanning implements Chores.Chore {
     /** Tries are a second apart, so a machine with input may be away for as long as during a run. */
     private static final int MOST_TRIES_ON_WORKERS = 16;
 
+    /** A leader that its warehouse refuses has handed over long before. */
+    private static final int MOST_REFUSED_TRIES = 45;
+
     private final Majority majority;
     private final Admission admission;
     private final long term;
@@ -71,6 +74,9 @@ final class Replanning implements Chores.Chore {
 
     /** A machine that is away takes its files along, which can show as any mistake in the input. */
     private static int triesAfter(RuntimeException failure, boolean readsWorkersDisks) {
+        if (StoreRefusal.caused(failure)) {
+            return MOST_REFUSED_TRIES;
+        }
         if (readsWorkersDisks) {
             return MOST_TRIES_ON_WORKERS;
         }

@@ -1,6 +1,7 @@
 package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -119,6 +120,27 @@ class CustodyOnEachStoreTest {
             keeper.missing.lookForFiles(List.of(keeper.run("monday")), Warehouse.open(shelf.address(), refused));
             assertThat(door.faults).hasPositiveValue();
             assertThat(keeper.missing.contains(keeper.run("monday"))).isFalse();
+        }
+    }
+
+    @Test
+    void aRecordThatTheStoreRefusesIsNotDamaged() throws Exception {
+        LocalS3 s3 = LocalS3.shared();
+        Shelf.Bucket shelf = new Shelf.Bucket();
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf);
+                FaultyProxy door = new FaultyProxy(
+                        "127.0.0.1",
+                        s3.endpoint(),
+                        (_, line) -> line.matches("GET [^?]*(_run|/log-.*)\\.json.*")
+                                ? FaultyProxy.Fault.DENY
+                                : FaultyProxy.Fault.NONE)) {
+            keeper.bill("monday");
+            Warehouse refused = Warehouse.open(
+                    shelf.address(), new S3Store(s3.settings(S3Settings.DEFAULT_TIMEOUT, door.endpoint())));
+            assertThat(keeper.missing.compare(List.of(keeper.run("monday")), refused.contents(), refused))
+                    .isEmpty();
+            assertThat(door.faults).hasPositiveValue();
+            assertThatThrownBy(() -> new Logbook(refused).read(null)).matches(S3Store::isForbidden);
         }
     }
 

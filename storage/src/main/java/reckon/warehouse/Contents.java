@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import reckon.plan.Lists;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.s3.S3Store;
 
 /**
  * What the manifests of a warehouse say. One that cannot be read hides no other.
@@ -17,8 +18,11 @@ import reckon.plan.ReckonException;
  * @param receipts a run that is being deleted can have two
  */
 public record Contents(List<Receipt> receipts, List<Damage> damaged) {
-    /** @param name the one that its run's key has in paths */
-    public record Damage(String name, String cause) {}
+    /**
+     * @param name the one that its run's key has in paths
+     * @param isRefused whether the store only would not hand it out, which may last, as for an archived object
+     */
+    public record Damage(String name, String cause, boolean isRefused) {}
 
     /** @param reader fails with {@code DATA} for a manifest that cannot be read */
     static Contents read(List<String> names, Function<String, Optional<Manifest>> reader) {
@@ -39,7 +43,7 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
             if (e.kind() != ReckonException.Kind.DATA) {
                 throw e;
             }
-            return new Contents(List.of(), List.of(new Damage(name, e.getMessage())));
+            return new Contents(List.of(), List.of(new Damage(name, e.getMessage(), S3Store.isForbidden(e))));
         }
     }
 
@@ -53,6 +57,11 @@ public record Contents(List<Receipt> receipts, List<Damage> damaged) {
 
     public boolean isDamaged(String key) {
         return damaged.stream().anyMatch(damage -> damage.name().equals(Names.encode(key)));
+    }
+
+    public boolean isRefused(String key) {
+        return damaged.stream()
+                .anyMatch(damage -> damage.isRefused() && damage.name().equals(Names.encode(key)));
     }
 
     /** What is wrong with a manifest of some other key. Its run may have drawn numbers that nobody else knows. */

@@ -25,6 +25,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.s3.S3Store;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 
@@ -139,12 +140,17 @@ public final class Logbook {
         try {
             return Optional.of(read(name, false).entry());
         } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.DATA) {
+            if (!isDamage(e)) {
                 throw e;
             }
             damage.put(name, e.getMessage());
             return Optional.empty();
         }
+    }
+
+    /** A recovery goes on without a damaged entry, and must not do so with one that the store has only refused. */
+    private static boolean isDamage(ReckonException failure) {
+        return failure.kind() == ReckonException.Kind.DATA && !S3Store.isForbidden(failure);
     }
 
     public boolean has(WarehouseMark mark) {
@@ -177,7 +183,7 @@ public final class Logbook {
                     .filter(stored -> isIt.test(stored.entry()))
                     .isPresent();
         } catch (ReckonException e) {
-            if (e.kind() != ReckonException.Kind.DATA) {
+            if (!isDamage(e)) {
                 throw e;
             }
             return false;

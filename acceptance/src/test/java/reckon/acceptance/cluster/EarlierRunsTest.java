@@ -263,17 +263,21 @@ class EarlierRunsTest {
     }
 
     @Test
-    void aRollUpWhoseOnlyNightIsRetiredCanBeRepeated() {
+    void aRollUpWhoseOnlyNightIsRetiredCanBeRepeated() throws Exception {
         String rollUp = "CREATE TABLE gone_total AS SELECT count(*) FROM 'published/gone-*/gone/*.parquet'";
         cluster.run("gone-1", "CREATE TABLE gone AS SELECT 1 AS id").expect(0);
-        cluster.run("total-of-gone", rollUp).expect(0);
+        JsonNode first = cluster.run("total-of-gone", rollUp).expect(0).json();
+        cluster.writeInput("gone-rates.parquet", "SELECT 2 AS rate");
+        String rated = "CREATE TABLE gone_rated AS FROM 'published/gone-*/gone/*.parquet', 'gone-rates.parquet'";
+        cluster.run("rated-gone", rated).expect(0);
         cluster.call("retire", "gone-1", "--forget").expect(0);
 
-        String error = cluster.run("total-of-gone", rollUp).err();
-        assertThat(error).contains("total-of-gone");
-        ExpectedToFail.because(
-                "it cannot be bound any more, and so not be compared",
-                () -> assertThat(error).doesNotContain("which is published. This request cannot be compared"));
+        assertThat(cluster.run("total-of-gone", rollUp).expect(0).json().path("run_id"))
+                .isEqualTo(first.path("run_id"));
+        cluster.run("total-of-gone", rollUp, "--time-zone", "Asia/Tokyo").expect(2);
+        cluster.run("total-of-gone", rollUp + " LIMIT 1").expect(2);
+        // Its input can be compared only by binding it, and a scheduler should not go on asking.
+        assertThat(cluster.run("rated-gone", rated).expect(2).err()).contains("reckon output");
     }
 
     @Test

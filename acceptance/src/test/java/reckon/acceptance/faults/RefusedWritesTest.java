@@ -24,6 +24,10 @@ import reckon.s3.LocalS3;
 /** The warehouse turns some requests of one node away, and answers its others. */
 @Execution(ExecutionMode.CONCURRENT)
 class RefusedWritesTest {
+    private static final String PARQUET = "GET [^?]*\\.parquet.*";
+    private static final String ENDLESS =
+            "CREATE TABLE t AS SELECT next_number('OTHER', 1) AS no, max(hash(range)) FROM range(1000000000000000);";
+
     private final AtomicReference<Fault> onWrite = new AtomicReference<>(Fault.NONE);
     private final AtomicBoolean deniesOneRecord = new AtomicBoolean();
 
@@ -68,6 +72,49 @@ class RefusedWritesTest {
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
             cluster.awaitWorker(
                     "denied", worker -> worker.path("waiting_for").asString("").contains("cannot use the warehouse"));
+        }
+    }
+
+    @Test
+    void aRefusalThatPassesFailsNoRun() throws IOException {
+        AtomicReference<String> next = new AtomicReference<>("");
+        try (FaultyProxy door = new FaultyProxy(
+                        "127.0.0.1",
+                        LocalS3.shared().endpoint(),
+                        (_, line) -> line.matches(next.getAndUpdate(pattern -> line.matches(pattern) ? "" : pattern))
+                                ? Fault.DENY
+                                : Fault.NONE);
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
+            next.set("GET .*start-after.*");
+            assertThat(cluster.bill("monday", "INV")).isEqualTo(1);
+            assertThat(next).hasValue("");
+
+            next.set(PARQUET);
+            assertThatThrownBy(() -> cluster.submit("monday", "INV"))
+                    .hasMessageContaining("has a run, which is published");
+
+            cluster.submit("endless", ENDLESS, Map.of());
+            cluster.submit("tuesday", "INV");
+            cluster.submit("sum", "CREATE TABLE n AS SELECT count(*) FROM 'published/*/bills/*.parquet'", Map.of());
+            next.set(PARQUET);
+            cluster.client().post("/v1/runs/endless/cancel", Map.of());
+            assertThat(cluster.awaitEnd("sum").path("state").asString()).isEqualTo("published");
+            assertThat(next).hasValue("");
+        }
+    }
+
+    @Test
+    void leaderThatMayNotRetireARunNamesTheProblem() throws IOException {
+        try (FaultyProxy door = door();
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
+            cluster.bill("monday", "INV");
+            onWrite.set(Fault.DENY);
+            var retired = Wait.inBackground(() -> cluster.client().post("/v1/runs/monday/retire", Map.of()));
+            cluster.awaitRun("monday", "waiting_for", "the warehouse fails");
+            onWrite.set(Fault.NONE);
+            Wait.resultOf(retired);
         }
     }
 
