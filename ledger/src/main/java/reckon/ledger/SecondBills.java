@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -160,7 +161,7 @@ final class SecondBills {
             }
         }
         if (night.isForOtherValuesThan(rival.night)) {
-            return Optional.of(Sign.OTHER_LABEL).filter(_ -> rows.outweighsVariables() && !isDueAgain(rival, rows));
+            return signUnderOtherValues(rival, rows);
         }
         if (rows.mayBeTheSameNight() && !isSettled(rival, rows)) {
             return Optional.of(rows.isCertain() ? Sign.SAME_ROWS : Sign.DOUBT);
@@ -178,6 +179,44 @@ final class SecondBills {
                                 && namesItsNightSince(witness)
                                 && witness.night.mayShareAFileWith(rival.night)))
                 .map(_ -> Sign.SAME_FILE);
+    }
+
+    private Optional<Sign> signUnderOtherValues(Rival rival, Resemblance rows) {
+        if (rows.isCertainWhateverIsChosen() && isOneDaysEvents(rival, rows)) {
+            return Optional.of(Sign.RELABELLED);
+        }
+        if (rows.outweighsVariables()) {
+            boolean certain = rows.isCertainWhateverIsChosen();
+            return Optional.of(Sign.OTHER_LABEL)
+                    .filter(_ -> !isDueAgain(
+                            rival,
+                            Resemblance::mayBeOneList,
+                            (one, two) -> Resemblance.of(one.night, two.night)
+                                    .filter(theirs -> theirs.passesTheSameRows() || (!certain && theirs.outweighsVariables()))
+                                    .isPresent()));
+        }
+        return rows.repeatedFile(rival.run.key())
+                .filter(_ -> night.filtersAs(rival.night) && !isDueAgain(rival, _ -> true, SecondBills::shareAFile))
+                .map(_ -> Sign.SAME_FILE);
+    }
+
+    /** Those are not due again under any label, as fees are. */
+    private boolean isOneDaysEvents(Rival rival, Resemblance rows) {
+        return !night.isForAnotherPeriodThan(rival.night)
+                && !night.daysSharedWith(rival.night).isEmpty()
+                && (rows.isOfTheirDay()
+                        || history.stream()
+                                .filter(other -> night.isForAnotherPeriodThan(other.night))
+                                .flatMap(other -> Resemblance.of(night, other.night).stream())
+                                .anyMatch(theirs -> theirs.hasOtherRowsIn(rows.source())));
+    }
+
+    /** The samples of many files cannot show it, and then --again has said so. */
+    private static boolean shareAFile(Rival one, Rival two) {
+        return (one.night.mayOverlap() && one.night.mayShareAFileWith(two.night))
+                || Resemblance.of(one.night, two.night)
+                        .filter(rows -> rows.isCertain() || rows.repeatedFile(two.run.key()).isPresent())
+                        .isPresent();
     }
 
     /** Of the runs that stand and have a source of this name, if there are two. */
@@ -233,14 +272,18 @@ final class SecondBills {
                                 .isPresent());
     }
 
-    /** Whether such rows were billed twice before, for other values of the very variables that differ now: fixed fees are. */
-    private boolean isDueAgain(Rival rival, Resemblance rows) {
+    /**
+     * Whether such rows were billed twice before, for other values of the very variables that differ now: fixed fees are.
+     *
+     * @param speaksForRival how a run that was given --again must resemble the rival
+     */
+    private boolean isDueAgain(Rival rival, Predicate<Resemblance> speaksForRival, BiPredicate<Rival, Rival> alike) {
         List<String> names = night.variablesUnlike(rival.night);
         Stream<Rival> told = history.stream()
-                .filter(other -> other.night.mayOverlap())
-                .filter(other -> Resemblance.of(other.night, rival.night)
-                        .filter(theirs -> theirs.likeness().isAtLeastAsAlikeAs(Likeness.CHANGED))
-                        .isPresent());
+                .filter(other -> other.night.mayOverlap()
+                        && Resemblance.of(other.night, rival.night)
+                                .filter(speaksForRival)
+                                .isPresent());
         return Stream.concat(Stream.of(rival), told)
                 .anyMatch(one -> history.stream()
                         .filter(two -> differOnlyIn(names, one.night, two.night)
@@ -248,11 +291,7 @@ final class SecondBills {
                                         .standingFor(one.run)
                                         .id()
                                         .equals(published.standingFor(two.run).id()))
-                        .flatMap(two -> Resemblance.of(one.night, two.night).stream())
-                        .anyMatch(
-                                rows.isCertainWhateverIsChosen()
-                                        ? Resemblance::isCertainWhateverIsChosen
-                                        : Resemblance::outweighsVariables));
+                        .anyMatch(two -> alike.test(one, two) || alike.test(two, one)));
     }
 
     /** To have begun to read one of them counts too. */

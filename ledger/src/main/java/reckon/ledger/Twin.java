@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import java.util.List;
 import java.util.Objects;
 import reckon.plan.night.Likeness;
 import reckon.plan.night.Night;
@@ -21,12 +22,17 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
     /** The surest first. */
     enum Sign {
         ROW_NOT_LEFT_OUT,
-        ROW_OF_RETIRED_RUN,
         SAME_ROWS,
+        RELABELLED,
+        ROW_OF_RETIRED_RUN,
         SAME_FILE,
         OTHER_LABEL,
         SAME_EVENTS,
-        DOUBT
+        DOUBT;
+
+        boolean isCertain() {
+            return compareTo(RELABELLED) <= 0;
+        }
     }
 
     static String waysOn(String key) {
@@ -34,10 +40,16 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
                 .formatted(key);
     }
 
+    /** To a replacement whose --again is needed for what it takes away. */
+    String explainToInsisting() {
+        return ("Rows of %s are already billed: %s. Here --again only lets this run drop bills of the one that it replaces."
+                        + " Take those rows out. To bill them a second time, submit them under a key of their own, with --again.")
+                .formatted(rows.source(), describe());
+    }
+
     /** Why the night is refused, and the ways on. */
     String explain(Night night) {
-        String twin = "key '%s'%s %s"
-                .formatted(run.key(), standing.equals(run.key()) ? "" : ", now '" + standing + "',", deed);
+        String twin = describe();
         return switch (sign) {
             case ROW_NOT_LEFT_OUT ->
                 ("Rows of %s are already billed: %s. This pipeline leaves out only published/%s, where that run is not."
@@ -57,17 +69,19 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
             case SAME_FILE ->
                 "Part of this night is already billed: %s for %s, with the same content. Remove that file, or wait for the new one."
                                 .formatted(twin, rows.repeatedFile(run.key()).orElseThrow())
-                        + waysOn(standing) + " If that file is billed every night, " + NAME_THE_NIGHT;
+                        + waysOn(standing) + " If that file is billed every night, "
+                        + (unlike(night).isEmpty() ? NAME_THE_NIGHT : "give --again this once.");
+            case RELABELLED ->
+                "This night is already billed: %s for the same day and mostly the same rows of %s, with another value of '%s'."
+                                .formatted(twin, rows.source(), String.join("', '", unlike(night)))
+                        + waysOn(standing);
             case OTHER_LABEL ->
                 ("This night is already billed, as far as can be told: %s, and %s. Nothing shows that the other value of '%s'"
                                         + " picks other rows.")
                                 .formatted(
                                         twin,
                                         doubt().formatted(rows.source()),
-                                        String.join(
-                                                "', '",
-                                                night.variablesUnlike(Objects.requireNonNull(
-                                                        run.profile().night()))))
+String.join("', '", unlike(night)))
                         + waysOn(standing)
                         + " If such rows are due for each value, as fixed fees are, give --again this once; later runs will"
                         + " not need that.";
@@ -81,6 +95,14 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
                                 .formatted(twin, doubt().formatted(rows.source()))
                         + waysOn(standing) + " If this is another night, " + wayPastDoubt(night);
         };
+    }
+
+    private String describe() {
+        return "key '%s'%s %s".formatted(run.key(), standing.equals(run.key()) ? "" : ", now '" + standing + "',", deed);
+    }
+
+    private List<String> unlike(Night night) {
+        return night.variablesUnlike(Objects.requireNonNull(run.profile().night()));
     }
 
     private String doubt() {

@@ -54,8 +54,17 @@ final class Twins {
     /** @param series those that the run is about to draw from */
     static Optional<Refused> atCommit(Run run, Set<String> series, List<Run> rivals, PublishedRuns published) {
         Night night = run.profile().night();
-        if (night == null || night.mayOverlap()) {
+        if (night == null) {
             return Optional.empty();
+        }
+        Optional<Refused> loss = Replacements.unlessSameNight(run, published)
+                .or(() -> Replacements.unlessNothingIsLost(run, night, published));
+        if (night.mayOverlap()) {
+            // Whoever must insist on a loss has not thereby asked for a second bill.
+            return loss.filter(_ -> !correctsASecondBill(run, published))
+                    .flatMap(_ -> new SecondBills(run, series, published).twin())
+                    .filter(twin -> twin.sign().isCertain())
+                    .map(twin -> billed(twin.explainToInsisting()));
         }
         List<Run> committed =
                 rivals.stream().filter(rival -> rival.state().isCommitted()).toList();
@@ -64,9 +73,13 @@ final class Twins {
                 .map(twin -> twin.explain(night))
                 .or(() -> missedBills(night))
                 .or(() -> formerTwin(run, night, committed, published))
-                .map(Twins::billed)
-                .or(() -> Replacements.unlessSameNight(run, published))
-                .or(() -> Replacements.unlessNothingIsLost(run, night, published));
+                .map(why -> billed(why + loss.map(also -> " Also: " + also.message()).orElse("")))
+                .or(() -> loss);
+    }
+
+    private static boolean correctsASecondBill(Run run, PublishedRuns published) {
+        Night first = published.lineFrom(run.profile().replaces()).getLast().profile().night();
+        return first != null && first.mayOverlap();
     }
 
     private static Optional<String> missedBills(Night night) {

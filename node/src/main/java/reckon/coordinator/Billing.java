@@ -91,7 +91,10 @@ final class Billing {
                 index -> billed.stream()
                         .anyMatch(source ->
                                 !source.isPublished() && source.merged().contains(index)));
-        filters = new Night.Filters(hashOf(constants.all()), hashOf(constants.unsampled()));
+        filters = new Night.Filters(
+                hashOf(constants.all()),
+                hashOf(constants.unsampled()),
+                new Night.Bounds(hashOf(constants.lower()), hashOf(constants.upper()), hashOf(constants.rest())));
     }
 
     private static Pipeline tellingItsDay(Planning planning) {

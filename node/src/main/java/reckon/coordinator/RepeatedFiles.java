@@ -3,7 +3,9 @@ package reckon.coordinator;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.InputStream;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import reckon.input.Parallel;
@@ -34,8 +36,11 @@ record RepeatedFiles(Records records, List<Source> sources) {
         List<Run> possible = rivals.stream()
                 .filter(run -> !night.mayOverlap() && leftOut.stream().noneMatch(path -> path.matchesKey(run.key())))
                 .filter(run -> Optional.ofNullable(run.profile().night())
-                        .filter(earlier -> !night.isForOtherValuesThan(earlier) && night.mayShareAFileWith(earlier))
+                        .filter(earlier -> (!night.isForOtherValuesThan(earlier) || night.filtersAs(earlier))
+                                && night.mayShareAFileWith(earlier))
                         .isPresent())
+                .sorted(Comparator.comparing(run ->
+                        night.isForOtherValuesThan(Objects.requireNonNull(run.profile().night()))))
                 .limit(LATEST_RUNS)
                 .toList();
         return Parallel.map(possible, AT_ONCE, run -> in(night, run)).stream()

@@ -19,6 +19,7 @@ import reckon.parquet.MalformedParquetException;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
+import reckon.plan.night.RowSample;
 import reckon.plan.night.Sketch;
 
 /**
@@ -142,7 +143,7 @@ final class WholeRows {
     private Optional<SmallestHashes> sketchOf(StoredColumn column, boolean text) {
         return Optional.ofNullable(single.get(Layout.keyOf(column.name())))
                 .map(type -> text && SampledColumns.isTime(type)
-                        ? SampledColumns.nameOf(column.name() + " as written", type)
+                        ? SampledColumns.nameOf(column.name() + RowSample.AS_WRITTEN, type)
                         : SampledColumns.nameOf(
                                 column.name(), text && SampledColumns.isInteger(type) ? type : column.type()))
                 .map(sketches);

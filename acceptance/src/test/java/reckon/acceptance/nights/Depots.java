@@ -75,10 +75,6 @@ final class Depots {
         };
     }
 
-    boolean printsItsVariable() {
-        return variable == Variable.PRINTED_DAY || variable == Variable.ATTEMPT;
-    }
-
     /** What must be equal for an upload to give the same bytes. */
     int layout() {
         return moreColumns;

@@ -5,7 +5,9 @@ import static reckon.acceptance.nights.Office.BILLING;
 import static reckon.acceptance.nights.Office.events;
 import static reckon.acceptance.nights.Office.numbered;
 
+import java.io.IOException;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
@@ -71,6 +73,8 @@ class LabelsTest {
     @ValueSource(
             strings = {
                 "FROM (SELECT DISTINCT ON (id) * FROM $e ORDER BY id, seen) WHERE seen::DATE = $day",
+                "FROM (SELECT DISTINCT ON (id) * FROM $e ORDER BY id, seen) WHERE seen >= $day AND seen < $day + 1",
+                "FROM (SELECT DISTINCT ON (id) * FROM $e WHERE seen >= $day ORDER BY id, seen) WHERE seen < $day + 1",
                 "FROM $e WHERE strftime(seen, '%Y-%m-%d') = getvariable('day')",
                 "FROM $e JOIN (SELECT $day AS day) ON seen::DATE = day",
                 "SELECT customer AS id, sum(CASE WHEN seen::DATE = $day THEN weight END) FROM $e GROUP BY ALL",
@@ -81,6 +85,131 @@ class LabelsTest {
         String sql = numbered(rows.replace("$e", "'days.parquet'").replace("$day", "getvariable('day')::DATE"));
         office.publish("first", sql, set("2027-01-04", ""));
         office.publish("second", sql, set("2027-01-05", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM (SELECT DISTINCT ON (id) * FROM $e ORDER BY id, seen) WHERE seen < $day + 1",
+                "FROM (SELECT DISTINCT ON (id) * FROM $e ORDER BY id, seen) WHERE $day - 9 < seen",
+                "SELECT customer AS id, sum(CASE WHEN seen < $day + 1 THEN weight ELSE 0 END) FROM $e GROUP BY ALL",
+                "FROM $e WHERE seen::DATE BETWEEN '2027-01-01' AND $day",
+                "FROM $e JOIN 'customers.parquet' USING (customer) WHERE seen + to_days(rate::INT) < $day + 9"
+            })
+    void aBoundThatMovesAloneMakesNoOtherNightWhereNoSampleShowsIt(String rows) {
+        String sql = numbered(rows.replace("$e", "'events/*.parquet'").replace("$day", "getvariable('day')::DATE"));
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.assertBilled(sql, set("2027-01-05", ""));
+    }
+
+    @Test
+    void butALowerBoundDoesOverAFolderThatHasGrown() {
+        String sql = numbered(
+                "FROM (SELECT DISTINCT ON (id) * FROM 'days.parquet' ORDER BY id, seen) WHERE seen >= getvariable('day')::DATE");
+        office.write("days.parquet", events(85_400, 86_400));
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.write("days.parquet", events(85_400, 87_400));
+        office.publish("second", sql, set("2027-01-05", ""));
+    }
+
+    @Test
+    void aSecondDateIsALabelIfTheNightsOwnIsTheSame() {
+        String sql = numbered("SELECT *, getvariable('day') AS day, getvariable('by') AS run FROM 'orders.parquet'");
+        office.write("orders.parquet", "SELECT range AS id, range * 1.5 AS amount FROM range(100)");
+        office.publish("orders", sql, set("2027-01-04", "2027-01-07"));
+        office.write("orders.parquet", "SELECT range AS id, range * 2.5 AS amount FROM range(100)");
+        assertThat(office.refusal("fix", sql, set("2027-01-04", "2027-01-08"))).contains(office.key("orders"));
+        office.publish("fix", sql, with(set("2027-01-04", "2027-01-08"), "replaces", office.key("orders")));
+    }
+
+    @Test
+    void readingsBesideADateThatNeverChangesNeedAgainOnceAndReplaceNoOtherNight() {
+        String sql = numbered("SELECT *, getvariable('day') AS day, getvariable('by') AS tariff FROM 'meters.parquet'");
+        String readings = "SELECT range AS id, range * %d.5 AS used FROM range(100)";
+        for (int day = 1; day <= 3; day++) {
+            office.write("meters.parquet", readings.formatted(day));
+            office.publish("night" + day, sql, with(set("2027-01-0" + day, "2026-07-01"), "again", day == 2));
+        }
+        office.write("meters.parquet", readings.formatted(4));
+        assertThat(office.refusal("night4", sql, with(set("2027-01-04", "2026-07-01"), "replaces", office.key("night3"))))
+                .contains("another date");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "parquet"})
+    void yesterdaysEventsAreKnownByTheirDayBesideLargerRatesAndWhenCorrected(String format) {
+        String sql = LABELLED.replace("read_parquet('events/*.parquet')", "'monday." + format + "'");
+        office.write("monday." + format, events(0, 100));
+        office.writeCustomers(4000, "1.5");
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.writeCustomers(4000, "2.5");
+        office.assertBilled(sql, set("2027-01-05", ""));
+        office.write("monday." + format, "SELECT * REPLACE (weight + 9 AS weight) FROM (" + events(0, 100) + ")");
+        office.assertBilled(sql, set("2027-01-05", ""));
+        office.write("monday." + format, events(86_400, 86_500));
+        office.publish("second", sql, set("2027-01-05", ""));
+    }
+
+    @Test
+    void andWithoutATimeBesideSmallerRatesOrWithANewColumn() {
+        String sql = LABELLED.replace("events/*", "monday");
+        office.write("monday.parquet", "SELECT * EXCLUDE (seen) FROM (" + events(0, 2000) + ")");
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.writeCustomers(40, "2.5");
+        office.assertBilled(sql, set("2027-01-05", ""));
+        office.write("monday.parquet", "SELECT * EXCLUDE (seen), 'web' AS channel FROM (" + events(0, 2000) + ")");
+        office.assertBilled(sql, set("2027-01-05", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 50, 4000})
+    void readingsWithoutATimeBesideUnchangedCustomersRunUnderTheirDates(int customers) {
+        String sql = LABELLED.replace("events/*", "meters");
+        office.writeCustomers(customers, "1.5");
+        for (int day = 1; day <= 2; day++) {
+            office.write("meters.parquet", "SELECT range AS customer, range * %d.5 AS weight FROM range(40)".formatted(day));
+            office.publish("night" + day, sql, set("2027-01-0" + day, ""));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 200})
+    void aStaleFileIsRefusedUnderAnotherDateUntilItIsSaidToBeDue(int depots) throws IOException {
+        String sql = numbered(
+                "SELECT id, getvariable('day') AS day FROM read_csv('orders/**/*.csv', hive_partitioning = false)");
+        String night = "SELECT range AS id, range %% " + depots + " AS depot FROM range(%d000, %<d900)";
+        office.write("orders/north.csv", "SELECT -1 AS id");
+        for (int day = 1; day <= 3; day++) {
+            office.writeParts("orders", night.formatted(day), "depot");
+            Object[] date = set("2027-01-0" + day, "");
+            if (day == 2) {
+                assertThat(office.refusal("night2", sql, date)).contains("Part of this night", "--again this once");
+            }
+            office.publish("night" + day, sql, with(date, "again", day == 2));
+        }
+    }
+
+    @Test
+    void aSecondBillUnderALabelLeavesTheGuardOnAgainstAThird() {
+        office.publish("earlier", LABELLED, set("2027-01-04", "ann"));
+        office.publish("first", LABELLED, with(set("2027-01-04", "bob"), "again", true));
+        office.assertBilled(LABELLED, set("2027-01-04", "cy"));
+    }
+
+    @Test
+    void andAgainstACopyOfALaterNightWhoseIdsStartAgain() {
+        String sql = numbered("SELECT *, getvariable('by') AS operator FROM 'orders.parquet'");
+        String orders = "SELECT range AS id, range * %d.5 AS amount, DATE '2027-01-0%<d' AS day FROM range(100)";
+        office.write("orders.parquet", orders.formatted(1));
+        office.publish("monday", sql, set("", "ann"));
+        office.publish("copy", sql, with(set("", "bob"), "again", true));
+        office.write("orders.parquet", orders.formatted(2));
+        office.publish("first", sql, set("", "cy"));
+        office.assertBilled(sql, set("", "di"));
+    }
+
+    private static Object[] with(Object[] fields, String name, Object value) {
+        return Stream.concat(Stream.of(fields), Stream.of(name, value)).toArray();
     }
 
     private static Object[] set(String day, String by) {

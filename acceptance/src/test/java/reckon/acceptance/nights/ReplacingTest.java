@@ -99,6 +99,27 @@ class ReplacingTest {
         office.publish("second", sql, "variables", tuesday, "replaces", office.key("first"), "again", true);
     }
 
+    @Test
+    void toInsistOnThatBillsNoOtherRunsRowsAgain() {
+        String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
+        Map<String, String> tuesday = Map.of("day", "2027-01-05");
+        office.publish("monday", sql, "variables", Map.of("day", "2027-01-04"));
+        office.deliver(2000);
+        office.publish("tuesday", sql, "variables", tuesday);
+        assertThat(office.refusal("fix", sql, "variables", tuesday, "replaces", office.key("monday"), "again", true))
+                .contains("already billed", office.key("tuesday"), "a key of their own");
+        office.publish("own", sql, "variables", tuesday, "again", true);
+        office.publish("own-b", sql, "variables", tuesday, "replaces", office.key("own"), "again", true);
+    }
+
+    @Test
+    void aCorrectionMayHaveANewDateOfInvoiceIfItsKeyContinuesTheNights() {
+        String sql = BILLING.replace("AS amount", "AS amount, getvariable('issued') AS issued");
+        office.publish("first", sql, "variables", Map.of("issued", "2027-02-01"));
+        office.writeCustomers(40, "2.5");
+        office.publish("first-b", sql, "variables", Map.of("issued", "2027-02-03"), "replaces", office.key("first"));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100})
     void evenByAHolidayOrByReadingsOfTheSameMeters(int meters) {

@@ -73,10 +73,8 @@ class UndecidableNightsTest {
     }
 
     @Test
-    void norDoesAFilterAfterADedupThatPassesTheSameRows() {
-        String sql = numbered("""
-                FROM (SELECT DISTINCT ON (id) * FROM 'events/*.parquet' ORDER BY id, seen)
-                WHERE seen < getvariable('until')::TIMESTAMP""");
+    void norDoesAFilterThatHidesItsBoundInAFunction() {
+        String sql = numbered("FROM 'events/*.parquet' WHERE date_diff('day', seen, getvariable('until')::DATE) > 0");
         office.deliver(0);
         office.publish("first", sql, "variables", Map.of("until", "2027-01-05"));
         isBilledAgain(
@@ -131,26 +129,38 @@ class UndecidableNightsTest {
     }
 
     @Test
-    void aStaleFileIsNotBilledAgainUnderADateThatIsOnlyPrinted() {
+    void yesterdaysEventsWithoutATimeAreNotBilledAgainBesideNewAndLargerRates() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
-        office.deliver(0);
+        office.write("events/a.parquet", "SELECT * EXCLUDE (seen) FROM (" + events(0, 100) + ")");
+        office.writeCustomers(4000, "1.5");
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
-        office.deliver(1600);
+        office.writeCustomers(4000, "2.5");
         isBilledAgain(
-                "it passes for a file that is due every night",
+                "they pass for contracts beside tonight's readings",
                 office.submit("second", sql, "variables", Map.of("day", "2027-01-05")));
     }
 
     @Test
-    void norAreYesterdaysEventsBesideNewRatesIfTheyHaveNoColumnOfTimes() {
-        String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
-        office.write("events/a.parquet", "SELECT * EXCLUDE (seen) FROM (" + events(0, 2000) + ")");
-        office.writeCustomers(40, "1.5");
-        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
-        office.writeCustomers(40, "2.5");
+    void aCorrectionWithOneRowOfALaterDayIsRefusedWhereTheDataPicksTheDay() {
+        String sql = numbered("FROM 'orders.parquet' WHERE day = (SELECT max(day) FROM 'orders.parquet')");
+        String orders = "SELECT range AS id, range * 1.5 AS amount, DATE '2027-01-04' + (range // 100)::INT AS day FROM range(%d)";
+        office.write("orders.parquet", orders.formatted(100));
+        office.publish("first", sql);
+        office.write("orders.parquet", orders.formatted(101));
+        isBilledAgain("that row passes for the next night", office.submit("second", sql));
+    }
+
+    @Test
+    void aLargeCorrectionSaysThatItHasOneRowOfARetiredNight() {
+        String sql = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)");
+        office.write("events/a.parquet", events(1, 20_001));
+        office.publish("monday", sql);
+        office.write("events/a.parquet", events(20_000, 40_000));
+        office.publish("tuesday", sql);
+        office.retire("monday");
         isBilledAgain(
-                "they pass for contracts beside tonight's readings",
-                office.submit("second", sql, "variables", Map.of("day", "2027-01-05")));
+                "the samples miss a row that only a retired night has billed",
+                office.submit("tuesday-b", sql, "replaces", office.key("tuesday")));
     }
 
     private static void isBilledAgain(String bug, JsonNode run) {

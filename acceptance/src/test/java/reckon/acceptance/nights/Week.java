@@ -109,8 +109,7 @@ final class Week {
         LocalDate day = LocalDate.of(2027, 1, 4).plusDays(nights.size());
         List<Upload> uploads = Stream.generate(() -> upload(day)).limit(3).toList();
         // A file that was written anew in another layout is no stale file, and a pipeline may drop one by itself.
-        // Under another value of a variable that picks no rows, it passes for a file that is due every night.
-        if (stale && nights.getLast().layout == depots.layout() && (depots.leavesOut || !depots.printsItsVariable())) {
+        if (stale && nights.getLast().layout == depots.layout()) {
             List<Upload> mixed = List.of(nights.getLast().uploads.getFirst(), uploads.get(1), uploads.get(2));
             if (depots.leavesOut || depots.variable == Depots.Variable.DAY) {
                 uploads = mixed;

@@ -66,8 +66,26 @@ public record Night(
      * Hashes of the constants by which the pipeline chooses rows.
      *
      * @param unsampled of those whose effect no sample shows
+     * @param bounds null up to release 0.6.0
      */
-    public record Filters(String all, String unsampled) {}
+    public record Filters(String all, String unsampled, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bounds bounds) {
+        /** Where one bound moves alone, the rows of one night are among the other's. New input may lie above a lower one. */
+        private boolean mayPickUnseenBeside(Filters other, boolean sameInput) {
+            return !unsampled.equals(other.unsampled)
+                    && (bounds == null
+                            || other.bounds == null
+                            || !bounds.rest.equals(other.bounds.rest)
+                            || (!bounds.lower.equals(other.bounds.lower)
+                                    && !(sameInput && bounds.upper.equals(other.bounds.upper))));
+        }
+    }
+
+    /**
+     * Hashes of the constants that are least and greatest values in a filter, whether sampled or not.
+     *
+     * @param rest of the unsampled constants that are neither
+     */
+    public record Bounds(String lower, String upper, String rest) {}
 
     public Night {
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
@@ -157,25 +175,52 @@ public record Night(
         return variablesUnlike(other).stream().anyMatch(name -> periodIn(name).isPresent());
     }
 
+    /** The days that both name by one variable. */
+    public List<LocalDate> daysSharedWith(Night other) {
+        return sharedVariables(other)
+                .filter(name -> hasValueOf(other, name))
+                .flatMap(name -> periodIn(name).stream())
+                .flatMap(Night::dayOf)
+                .toList();
+    }
+
     /** The days that its variables name. */
     Stream<LocalDate> days() {
-        return values.values().stream().flatMap(value -> {
-            try {
-                return Stream.of(LocalDate.parse(value));
-            } catch (DateTimeParseException noDay) {
-                return Stream.empty();
-            }
-        });
+        return values.values().stream().flatMap(Night::dayOf);
     }
 
-    /** Whether it may have chosen other rows than the other night where no sample shows it. */
-    boolean picksUnseenBeside(Night other) {
-        return variablesUnlike(other).stream().anyMatch(name -> name.startsWith(PICKED))
-                || (filters != null && other.filters != null && !filters.unsampled.equals(other.filters.unsampled));
+    private static Stream<LocalDate> dayOf(String value) {
+        try {
+            return Stream.of(LocalDate.parse(value));
+        } catch (DateTimeParseException noDay) {
+            return Stream.empty();
+        }
     }
 
-    boolean filtersOtherwiseThan(Night other) {
-        return picksUnseenBeside(other) || (filters != null && other.filters != null && !filters.equals(other.filters));
+    /**
+     * Whether it may have chosen other rows than the other night where no sample shows it.
+     *
+     * @param sameInput whether neither had more rows to choose from
+     */
+    boolean picksUnseenBeside(Night other, boolean sameInput) {
+        return picksAnotherDayThan(other)
+                || (filters != null && other.filters != null && filters.mayPickUnseenBeside(other.filters, sameInput));
+    }
+
+    public boolean filtersOtherwiseThan(Night other) {
+        return picksAnotherDayThan(other)
+                || (filters != null
+                        && other.filters != null
+                        && !(filters.all.equals(other.filters.all) && filters.unsampled.equals(other.filters.unsampled)));
+    }
+
+    /** Whether the two are known to take the same rows of a file that both read, whatever their variables. */
+    public boolean filtersAs(Night other) {
+        return filters != null && other.filters != null && !filtersOtherwiseThan(other);
+    }
+
+    private boolean picksAnotherDayThan(Night other) {
+        return variablesUnlike(other).stream().anyMatch(name -> name.startsWith(PICKED));
     }
 
     public boolean sharesAVariableWith(Night other) {

@@ -110,29 +110,71 @@ public final class Resemblance {
                         .allMatch(match -> match.likeness == Likeness.SAME || match.likeness == Likeness.UNRELATED);
     }
 
-    /** Whether that holds of the rows that both have billed, whatever their variables chose. */
-    public boolean isCertainWhateverIsChosen() {
-        return !night.picksUnseenBeside(other)
-                && isCertain()
+    /** Whether that holds of the rows that the scans pass. */
+    public boolean passesTheSameRows() {
+        return isCertain()
                 && own.stream().allMatch(match -> match.likeness != Likeness.SAME || match.pair.passesTheSameRows());
     }
 
+    /** Whether it holds of the rows that both have billed, whatever their variables chose. */
+    public boolean isCertainWhateverIsChosen() {
+        boolean sameInput = own.stream()
+                .allMatch(match -> match.pair.own().sample().hasAsManyRowsAs(match.pair.other().sample()));
+        return passesTheSameRows() && !night.picksUnseenBeside(other, sameInput);
+    }
+
     /**
-     * Whether the rows say more than a variable with another value does. The same rows always do. A resend or a correction
-     * does if the variable is a mere label: no date, and in no filter. Up to release 0.4.0, a date may be another spelling.
-     * Under a date that is only printed, unchanged events do that are dated the other night's day.
+     * Whether the rows say more than a variable with another value does. The same rows always do. If the variable is in no
+     * filter, so do the other night's events. A resend or a correction does too, unless the variable is the only date.
+     * Up to release 0.4.0, a date may be another spelling.
      */
     public boolean outweighsVariables() {
-        boolean otherDate = night.isForAnotherPeriodThan(other) && other.isForAnotherPeriodThan(night);
-        boolean alike = otherDate
-                ? own.stream()
-                        .anyMatch(match -> match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
-                                && other.days().anyMatch(match.pair.own().sample()::isDated))
-                : likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS);
+        boolean otherDate = night.isForAnotherPeriodThan(other)
+                && other.isForAnotherPeriodThan(night)
+                && !night.isForThePeriodOf(other);
+        boolean alike = hasEventsOfTheOtherDay()
+                || keepsItsLargestSource()
+                || (!otherDate && likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS));
         return isCertainWhateverIsChosen()
                 || (alike
                         && !night.filtersOtherwiseThan(other)
                         && own.stream().noneMatch(match -> match.likeness == Likeness.OTHER));
+    }
+
+    private boolean hasEventsOfTheOtherDay() {
+        return own.stream()
+                .filter(match -> match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS))
+                .anyMatch(match -> other.days().anyMatch(match.pair::keepsTimesOf));
+    }
+
+    /** Whether it is unchanged and no reference table, and what has changed is too small to be the events, and not new. */
+    private boolean keepsItsLargestSource() {
+        Match largest = own.getFirst();
+        double rows = largest.pair.own().sample().rows();
+        return (largest.likeness == Likeness.SAME
+                        || (largest.likeness == Likeness.SAME_VALUES && largest.pair.hasAnotherLayout()))
+                && !largest.pair.own().isPublished()
+                && !largest.pair.keepsLookedUpKeys()
+                && !largest.pair.hasANewIdOrTime()
+                && own.stream()
+                        .skip(1)
+                        .filter(match -> match.likeness != Likeness.SAME)
+                        .allMatch(match -> match.likeness != Likeness.UNRELATED
+                                && !match.pair.hasANewIdOrTime()
+                                && 2 * match.pair.own().sample().rows() < rows);
+    }
+
+    /** Whether a source is dated a day that both nights name. */
+    public boolean isOfTheirDay() {
+        return own.stream()
+                .anyMatch(match -> night.daysSharedWith(other).stream().anyMatch(match.pair::keepsTimesOf));
+    }
+
+    /** Whether they may be one list of fees with other prices. In a short one, nothing counts as an id. */
+    public boolean mayBeOneList() {
+        return likeness().isAtLeastAsAlikeAs(Likeness.UNKNOWN)
+                || (likeness() == Likeness.CHANGED
+                        && deciding.pair.own().sample().rows() < SourcePair.LEAST_KEYS);
     }
 
     /** Whether it has the same kind of rows, and would pass for another night. A roll-up of more runs is none. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingLong;
 
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,9 @@ public record RowSample(
     public static final int KEPT_HASHES = 128;
     /** Starts the name of a sample of scanned rows without their times. */
     public static final String TIMELESS = "timeless ";
+
+    /** Ends the name of a time of CSV, which is sampled as the number that its digits spell. */
+    public static final String AS_WRITTEN = " as written";
 
     /** Random values with so few repeats share under 40% with the next night's by chance. */
     private static final double NEARLY_ALL = 0.8;
@@ -152,17 +157,29 @@ public record RowSample(
                 .toList();
     }
 
-    /** Whether all times of a column lie in the day, or, in whatever time zone, may. A few such rows are that day's rates. */
     boolean isDated(LocalDate day) {
-        return rows() >= SourcePair.LEAST_KEYS
-                && times().stream().anyMatch(name -> {
-                    Sketch.Range range = column(name).range();
-                    long unit = isDate(name) ? 1 : TimeUnit.DAYS.toMicros(1);
-                    long start = day.toEpochDay() * unit;
-                    return range != null
-                            && range.lowest() >= start - unit / 2
-                            && range.highest() < start + unit + unit / 2;
-                });
+        return !timesIn(day).isEmpty();
+    }
+
+    /** The columns whose times all lie in the day, or, in whatever time zone, may. A few such rows are that day's rates. */
+    List<String> timesIn(LocalDate day) {
+        return times().stream()
+                .filter(name -> rows() >= SourcePair.LEAST_KEYS && liesIn(day, name))
+                .toList();
+    }
+
+    private boolean liesIn(LocalDate day, String time) {
+        Sketch.Range range = column(time).range();
+        if (range == null) {
+            return false;
+        }
+        if (time.contains(AS_WRITTEN + " ")) {
+            return LongStream.of(range.lowest(), range.highest())
+                    .allMatch(digits -> Long.toString(digits).startsWith(day.format(DateTimeFormatter.BASIC_ISO_DATE)));
+        }
+        long unit = isDate(time) ? 1 : TimeUnit.DAYS.toMicros(1);
+        long start = day.toEpochDay() * unit;
+        return range.lowest() >= start - unit / 2 && range.highest() < start + unit + unit / 2;
     }
 
     static boolean isDate(String column) {
@@ -191,7 +208,7 @@ public record RowSample(
     }
 
     /** About how many different ones. */
-    private double rows() {
+    double rows() {
         if (whole != null) {
             return whole.estimate();
         }

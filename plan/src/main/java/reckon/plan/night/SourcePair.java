@@ -1,5 +1,6 @@
 package reckon.plan.night;
 
+import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,23 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
     private boolean mayBeExportedAgain() {
         return (keepsKeys() || ours().hasAsManyRowsAs(theirs()))
                 && ours().times().stream().filter(theirs().times()::contains).noneMatch(RowSample::isDate);
+    }
+
+    /** Whether an id is new, or every time. */
+    boolean hasANewIdOrTime() {
+        List<Overlap> times = times();
+        return ids().stream().anyMatch(Overlap::isLittle)
+                || (!times.isEmpty() && times.stream().allMatch(Overlap::isLittle));
+    }
+
+    /** Whether both have mostly the same times in a column that lies in the day. */
+    boolean keepsTimesOf(LocalDate day) {
+        return ours().timesIn(day).stream().anyMatch(time -> column(time).isMost());
+    }
+
+    /** Whether the same ids come with other columns. */
+    boolean hasAnotherLayout() {
+        return !own.fields().equals(other.fields()) && keepsIds();
     }
 
     /** Whether the same rows pass, and not only rows of the same files. */

@@ -1,9 +1,14 @@
 package reckon.planner.rewrite;
 
+import static reckon.plan.Expr.Comparison.GREATER;
+import static reckon.plan.Expr.Comparison.GREATER_OR_EQUAL;
+import static reckon.plan.Expr.Comparison.LESS;
+import static reckon.plan.Expr.Comparison.LESS_OR_EQUAL;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -25,6 +30,9 @@ public final class FilterConstants {
 
     private final SortedSet<String> all = new TreeSet<>();
     private final SortedSet<String> unsampled = new TreeSet<>();
+    private final SortedSet<String> lower = new TreeSet<>();
+    private final SortedSet<String> upper = new TreeSet<>();
+    private final SortedSet<String> rest = new TreeSet<>();
 
     /** @param isSampled of the sources whose scans sample the rows that pass */
     public FilterConstants(Pipeline rewritten, IntPredicate isSampled) {
@@ -33,6 +41,7 @@ public final class FilterConstants {
                 .filter(step -> step.role() != Pipeline.Role.CHECK)
                 .flatMap(step -> step.body().operators().toList().reversed().stream())
                 .forEach(this::visit);
+        unsampled.addAll(rest);
         all.addAll(unsampled);
     }
 
@@ -45,12 +54,26 @@ public final class FilterConstants {
         return List.copyOf(unsampled);
     }
 
+    /** Those that a filter takes as least values, whether sampled or not. */
+    public List<String> lower() {
+        return List.copyOf(lower);
+    }
+
+    public List<String> upper() {
+        return List.copyOf(upper);
+    }
+
+    /** The unsampled ones that choose in any other way than as a bound. */
+    public List<String> rest() {
+        return List.copyOf(rest);
+    }
+
     private void visit(Rel rel) {
         switch (rel) {
-            case Rel.Filter filter -> (isInSampledScan(filter) ? all : unsampled).addAll(in(filter.predicate()));
+            case Rel.Filter filter -> test(filter.predicate(), isInSampledScan(filter));
             case Rel.Join join -> {
-                join.keys().forEach(key -> unsampled.addAll(in(key.equality())));
-                unsampled.addAll(in(join.condition()));
+                join.keys().forEach(key -> rest.addAll(in(key.equality())));
+                test(join.condition(), false);
             }
             case Rel.Read read -> read.assignments().forEach(this::define);
             case Rel.Project project -> project.assignments().forEach(this::define);
@@ -66,14 +89,34 @@ public final class FilterConstants {
                 });
             case Rel.Aggregate aggregate -> aggregate.calls().forEach(this::define);
             case Rel.Window window -> window.calls().forEach(call -> define(call.call()));
-            case Rel.Limit limit -> unsampled.add(limit.count() + " after " + limit.offset());
+            case Rel.Limit limit -> rest.add(limit.count() + " after " + limit.offset());
             case Rel.Opaque opaque -> {
-                unsampled.add(opaque.sql());
-                opaque.tables().forEach(table -> table.columns().forEach(column -> unsampled.addAll(in(column.ref()))));
+                rest.add(opaque.sql());
+                opaque.tables().forEach(table -> table.columns().forEach(column -> rest.addAll(in(column.ref()))));
             }
             case Rel.Scan _, Rel.Dedup _, Rel.Numbering _ -> {}
             case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
+    }
+
+    private void test(Expr predicate, boolean sampled) {
+        (sampled ? all : unsampled).addAll(in(predicate));
+        for (Expr term : predicate.conjuncts()) {
+            SortedSet<String> others = in(term instanceof Expr.Compare compare ? withoutBound(compare) : term);
+            rest.addAll(sampled ? List.of() : others);
+        }
+    }
+
+    /** Notes the constant side of an inequality as a bound, and returns what else the test has. */
+    private Expr withoutBound(Expr.Compare test) {
+        boolean less = test.comparison() == LESS || test.comparison() == LESS_OR_EQUAL;
+        boolean greater = test.comparison() == GREATER || test.comparison() == GREATER_OR_EQUAL;
+        boolean onTheRight = test.right().reads().isEmpty();
+        if (!(less || greater) || onTheRight == test.left().reads().isEmpty()) {
+            return test;
+        }
+        (less == onTheRight ? upper : lower).addAll(in(onTheRight ? test.right() : test.left()));
+        return onTheRight ? test.left() : test.right();
     }
 
     private boolean isInSampledScan(Rel rel) {
@@ -98,7 +141,7 @@ public final class FilterConstants {
     }
 
     private void define(AggregateCall call) {
-        unsampled.addAll(call.filter().equals(Expr.Literal.TRUE) ? Set.of() : in(call.filter()));
+        test(call.filter(), false);
         call.arguments().forEach(argument -> define(call.result(), argument));
     }
 
@@ -123,8 +166,20 @@ public final class FilterConstants {
             boolean chooses = value instanceof Expr.Case choice
                     && choice.conditions().contains(operand)
                     && !(operand instanceof Expr.IsNull || operand instanceof Expr.Not(Expr.IsNull _));
-            (chooses ? unsampled : constants).addAll(in(operand));
+            if (chooses && isFilter(value)) {
+                test(operand, false);
+            } else {
+                (chooses ? rest : constants).addAll(in(operand));
+            }
         }
         return constants;
+    }
+
+    /** Whether it is a CASE that has nothing for the rows that fail its one condition. */
+    private static boolean isFilter(Expr value) {
+        return value instanceof Expr.Case choice
+                && choice.conditions().size() == 1
+                && choice.otherwise() instanceof Expr.Literal nothing
+                && Objects.requireNonNullElse(nothing.text(), "0").matches("[0.]+");
     }
 }
