@@ -172,6 +172,9 @@ final class SecondBills {
                 && !isSettled(rival, rows)) {
             return Optional.of(Sign.SAME_EVENTS);
         }
+        if (mayBeACopy(rival, rows)) {
+            return Optional.of(Sign.DOUBT);
+        }
         return rows.repeatedFile(rival.run.key())
                 .filter(_ -> !(retired && leavesOutItsBills()))
                 .filter(_ -> witnesses(rival)
@@ -182,22 +185,34 @@ final class SecondBills {
     }
 
     private Optional<Sign> signUnderOtherValues(Rival rival, Resemblance rows) {
-        if (rows.isCertainWhateverIsChosen() && isOneDaysEvents(rival, rows)) {
-            return Optional.of(Sign.RELABELLED);
+        if (!rows.outweighsVariables()) {
+            return rows.repeatedFile(rival.run.key())
+                    .filter(_ -> night.filtersAs(rival.night)
+                            && !isDue(rival, precedents(rival, _ -> true), SecondBills::shareAFile))
+                    .map(_ -> Sign.SAME_FILE);
         }
-        if (rows.outweighsVariables()) {
-            boolean certain = rows.isCertainWhateverIsChosen();
-            return Optional.of(Sign.OTHER_LABEL)
-                    .filter(_ -> !isDueAgain(
-                            rival,
-                            Resemblance::mayBeOneList,
-                            (one, two) -> Resemblance.of(one.night, two.night)
-                                    .filter(theirs -> theirs.passesTheSameRows() || (!certain && theirs.outweighsVariables()))
-                                    .isPresent()));
-        }
-        return rows.repeatedFile(rival.run.key())
-                .filter(_ -> night.filtersAs(rival.night) && !isDueAgain(rival, _ -> true, SecondBills::shareAFile))
-                .map(_ -> Sign.SAME_FILE);
+        boolean certain = rows.isCertainWhateverIsChosen();
+        Predicate<Resemblance> related = theirs -> theirs.isOfOneKind() || !rows.isOfOneKind();
+        BiPredicate<Rival, Rival> alike = (one, two) -> Resemblance.of(one.night, two.night)
+                .filter(related)
+                .filter(theirs -> theirs.passesTheSameRows() || (!certain && theirs.outweighsVariables()))
+                .isPresent();
+        Sign sign = certain && isOneDaysEvents(rival, rows) ? Sign.RELABELLED : Sign.OTHER_LABEL;
+        boolean due = (sign == Sign.OTHER_LABEL
+                        && isDue(rival, precedents(rival, related.and(Resemblance::mayBeOneList)), alike))
+                || areUsualLabels(rival, alike);
+        return Optional.of(sign).filter(_ -> !due);
+    }
+
+    /** Whether these very two values have had the same rows before, as two charges on each night's events do. */
+    private boolean areUsualLabels(Rival rival, BiPredicate<Rival, Rival> alike) {
+        return night.variablesUnlike(rival.night).stream()
+                .anyMatch(name -> isDue(
+                        rival,
+                        history.stream().filter(one -> one.night.hasTheLabelOf(night, name)),
+                        (one, two) -> one.night.hasTheLabelOf(night, name)
+                                && two.night.hasTheLabelOf(rival.night, name)
+                                && alike.test(one, two)));
     }
 
     /** Those are not due again under any label, as fees are. */
@@ -272,26 +287,42 @@ final class SecondBills {
                                 .isPresent());
     }
 
-    /**
-     * Whether such rows were billed twice before, for other values of the very variables that differ now: fixed fees are.
-     *
-     * @param speaksForRival how a run that was given --again must resemble the rival
-     */
-    private boolean isDueAgain(Rival rival, Predicate<Resemblance> speaksForRival, BiPredicate<Rival, Rival> alike) {
+    /** The rival, and the runs that were given --again and resemble it in this way. */
+    private Stream<Rival> precedents(Rival rival, Predicate<Resemblance> resembles) {
+        return Stream.concat(
+                Stream.of(rival),
+                history.stream()
+                        .filter(other -> other.night.mayOverlap()
+                                && Resemblance.of(other.night, rival.night)
+                                        .filter(resembles)
+                                        .isPresent()));
+    }
+
+    /** Whether one of the runs stands beside its like, for other values of the very variables that differ now: fixed fees do. */
+    private boolean isDue(Rival rival, Stream<Rival> runs, BiPredicate<Rival, Rival> alike) {
         List<String> names = night.variablesUnlike(rival.night);
-        Stream<Rival> told = history.stream()
-                .filter(other -> other.night.mayOverlap()
-                        && Resemblance.of(other.night, rival.night)
-                                .filter(speaksForRival)
-                                .isPresent());
-        return Stream.concat(Stream.of(rival), told)
-                .anyMatch(one -> history.stream()
-                        .filter(two -> differOnlyIn(names, one.night, two.night)
-                                && !published
-                                        .standingFor(one.run)
-                                        .id()
-                                        .equals(published.standingFor(two.run).id()))
-                        .anyMatch(two -> alike.test(one, two) || alike.test(two, one)));
+        return runs.anyMatch(one -> history.stream()
+                .anyMatch(two -> differOnlyIn(names, one.night, two.night)
+                        && standApart(one, two)
+                        && (alike.test(one, two) || alike.test(two, one))));
+    }
+
+    private boolean standApart(Rival one, Rival two) {
+        return !published.standingFor(one.run).id().equals(published.standingFor(two.run).id());
+    }
+
+    /** Published rows have no sample, so they may be a copy of the files that billed the period, until two such runs stand. */
+    private boolean mayBeACopy(Rival rival, Resemblance rows) {
+        BiPredicate<Night, Night> bothWays = (one, two) -> one.billsPublishedRows() != two.billsPublishedRows()
+                && one.isForThePeriodOf(two)
+                && !one.isForOtherValuesThan(two);
+        return rows.likeness() == Likeness.UNRELATED
+                && bothWays.test(night, rival.night)
+                && !Collections.disjoint(run.profile().tables(), rival.run.profile().tables())
+                && history.stream()
+                        .filter(one -> one.night.billsPublishedRows())
+                        .noneMatch(one -> history.stream()
+                                .anyMatch(two -> bothWays.test(one.night, two.night) && standApart(one, two)));
     }
 
     /** To have begun to read one of them counts too. */

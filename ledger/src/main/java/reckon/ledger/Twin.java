@@ -74,7 +74,7 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
             case RELABELLED ->
                 "This night is already billed: %s for the same day and mostly the same rows of %s, with another value of '%s'."
                                 .formatted(twin, rows.source(), String.join("', '", unlike(night)))
-                        + waysOn(standing);
+                        + waysOn(standing) + " If each night's rows are due for both values, later nights will not need that.";
             case OTHER_LABEL ->
                 ("This night is already billed, as far as can be told: %s, and %s. Nothing shows that the other value of '%s'"
                                         + " picks other rows.")

@@ -88,13 +88,12 @@ final class Billing {
                 : List.of();
         FilterConstants constants = new FilterConstants(
                 plans.rewritten(),
-                index -> billed.stream()
-                        .anyMatch(source ->
-                                !source.isPublished() && source.merged().contains(index)));
+                (one, two) -> billed.stream()
+                        .anyMatch(source -> !source.isPublished() && source.merged().containsAll(List.of(one, two))));
         filters = new Night.Filters(
                 hashOf(constants.all()),
                 hashOf(constants.unsampled()),
-                new Night.Bounds(hashOf(constants.lower()), hashOf(constants.upper()), hashOf(constants.rest())));
+                new Night.Bounds(hashOf(constants.lower()), hashOf(constants.upper()), hashOf(constants.unseen()), hashOf(constants.rest())));
     }
 
     private static Pipeline tellingItsDay(Planning planning) {

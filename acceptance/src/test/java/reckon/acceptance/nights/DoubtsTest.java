@@ -85,6 +85,24 @@ class DoubtsTest {
         office.publish("second", sql, "again", true);
         office.write("orders.parquet", orders.formatted(3));
         office.publish("third", sql);
+        office.write("orders.parquet", orders.formatted(3).replace("1.5", "2.5"));
+        assertThat(office.refusal("corrected", sql)).contains("--replaces '" + office.key("third") + "'");
+    }
+
+    @Test
+    void aDayThatWasBilledFromItsFilesNeedsAgainOnceToBeBilledFromAPublishedTable() {
+        String sql = Office.numbered("SELECT id, getvariable('day') AS day FROM 'orders/a.csv'");
+        for (int night = 4; night <= 5; night++) {
+            Map<String, String> day = Map.of("day", "2027-01-0" + night);
+            String copy = sql.replace("orders/a.csv", "published/$own-clean" + night + "/orders/*.parquet");
+            office.write("orders/a.csv", orders(1000 * night, "01:00", 0));
+            office.publish(night == 4 ? "first" : "files", sql, "variables", day);
+            office.publish("clean" + night, "CREATE TABLE orders AS FROM 'orders/a.csv';");
+            if (night == 4) {
+                office.assertBilled(copy, "variables", day);
+            }
+            office.publish("copy" + night, copy, "variables", day, "again", night == 4);
+        }
     }
 
     @Test

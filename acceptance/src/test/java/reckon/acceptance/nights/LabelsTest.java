@@ -208,6 +208,63 @@ class LabelsTest {
         office.assertBilled(sql, set("", "di"));
     }
 
+    @Test
+    void twoChargesForEachNightsEventsNeedAgainOnce() {
+        String sql = LABELLED.replace("'customers.parquet'", "getvariable('by') || '.parquet'");
+        String tariff = "SELECT range AS customer, 'E0' AS entity, %s AS rate FROM range(40)";
+        office.write("freight.parquet", tariff.formatted("1.5"));
+        office.write("insurance.parquet", tariff.formatted("0.1"));
+        for (int day = 4; day <= 5; day++) {
+            office.deliver(2000 * day);
+            office.publish("freight" + day, sql, set("2027-01-0" + day, "freight"));
+            office.publish("insurance" + day, sql, with(set("2027-01-0" + day, "insurance"), "again", day == 4));
+        }
+    }
+
+    @Test
+    void aFilterPicksOtherRowsThoughACheckReadsThemAllButOneOfAReportDoesNot() {
+        String events = "read_parquet('events/*.parquet')";
+        String check = "SELECT id FROM " + events + " GROUP BY id HAVING count(*) > 1;";
+        String sql = check + numbered("FROM " + events + " WHERE note = getvariable('by')");
+        office.publish("dock1", sql, set("", "dock 1"));
+        office.publish("dock2", sql, set("", "dock 2"));
+        String report = BILLING + "CREATE TABLE report AS FROM " + events + " WHERE note = getvariable('by');";
+        office.publish("first", report, set("", "dock 1"));
+        office.assertBilled(report, set("", "dock 2"));
+    }
+
+    @Test
+    void aLargeNightWithAFilterIsKnownUnderAnotherDate() {
+        String sql = numbered("""
+                SELECT customer AS id, sum(amount), getvariable('day') AS day FROM 'large.parquet' WHERE ok GROUP BY ALL""");
+        office.write("large.parquet", "SELECT range % 9 AS customer, 1.5 AS amount, range % 20 > 0 AS ok FROM range(4100000)");
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.assertBilled(sql, set("2027-01-05", ""));
+    }
+
+    @Test
+    void feesThatAreDueAgainSayNothingOfTheEventsOfTheirSeries() {
+        String fees = numbered("SELECT customer AS id, rate, getvariable('day') AS day FROM 'customers.parquet'")
+                .replace("$own", "$own-E0");
+        office.publish("fees1", fees, set("2026-12-31", ""));
+        office.publish("first", LABELLED, set("2027-01-04", ""));
+        office.publish("fees2", fees, with(set("2027-01-31", ""), "again", true));
+        office.assertBilled(LABELLED, set("2027-01-05", ""));
+        office.publish("fees3", fees, set("2027-02-28", ""));
+    }
+
+    @Test
+    void aLabelMakesNoOtherRollUpOfAMonthThatHasGrown() {
+        String rollUp = numbered("""
+                SELECT customer AS id, getvariable('day') AS month, getvariable('by') AS operator
+                FROM 'published/$own-night*/invoices/*.parquet' GROUP BY ALL""");
+        office.publish("night1", BILLING);
+        office.publish("first", rollUp, set("2027-01", "ann"));
+        office.deliver(2000);
+        office.publish("night2", BILLING);
+        office.assertBilled(rollUp, set("2027-01", "bob"));
+    }
+
     private static Object[] with(Object[] fields, String name, Object value) {
         return Stream.concat(Stream.of(fields), Stream.of(name, value)).toArray();
     }

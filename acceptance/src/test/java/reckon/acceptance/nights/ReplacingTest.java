@@ -146,6 +146,21 @@ class ReplacingTest {
                 .contains("takes rows out", office.key("tuesday"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"FROM $e UNION ALL SELECT * REPLACE ('late' AS note) FROM $e WHERE id % 3 = 0", "SELECT *, uuid() AS message FROM $e"})
+    void orWhoseIdIsNotTheOnlyUniqueColumn(String records) throws IOException {
+        office.remove("events");
+        office.write("events/a.parquet", records.replace("$e", "(" + events(0, 60) + ")"));
+        office.publish("monday", UNBILLED);
+        office.write("events/a.parquet", records.replace("$e", "(" + events(59, 120) + ")"));
+        office.publish("tuesday", UNBILLED);
+        office.write("events/a.parquet", records.replace("$e", "(" + events(1, 60) + ")"));
+        office.publish("monday-b", UNBILLED, "replaces", office.key("monday"));
+        office.write("events/a.parquet", records.replace("$e", "(" + events(1, 59) + ")"));
+        assertThat(office.refusal("monday-c", UNBILLED, "replaces", office.key("monday-b")))
+                .contains("takes rows out", office.key("tuesday"));
+    }
+
     @Test
     void soIsARunWithOtherRowsIfNeitherADateNorTheKeySaysThatItIsThatNight() {
         office.publish("night-1", BILLING);

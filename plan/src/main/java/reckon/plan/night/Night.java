@@ -71,21 +71,22 @@ public record Night(
     public record Filters(String all, String unsampled, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bounds bounds) {
         /** Where one bound moves alone, the rows of one night are among the other's. New input may lie above a lower one. */
         private boolean mayPickUnseenBeside(Filters other, boolean sameInput) {
-            return !unsampled.equals(other.unsampled)
-                    && (bounds == null
-                            || other.bounds == null
-                            || !bounds.rest.equals(other.bounds.rest)
-                            || (!bounds.lower.equals(other.bounds.lower)
-                                    && !(sameInput && bounds.upper.equals(other.bounds.upper))));
+            Bounds theirs = other.bounds;
+            if (bounds == null || theirs == null) {
+                return !unsampled.equals(other.unsampled);
+            }
+            boolean moved = !bounds.lower.equals(theirs.lower) && !(sameInput && bounds.upper.equals(theirs.upper));
+            return !bounds.rest.equals(theirs.rest) || (moved && !bounds.unseen.equals(theirs.unseen));
         }
     }
 
     /**
      * Hashes of the constants that are least and greatest values in a filter, whether sampled or not.
      *
-     * @param rest of the unsampled constants that are neither
+     * @param unseen of the unsampled constants, and those of a scan beside which another passes other rows to the sample
+     * @param rest of the unseen ones that are no bounds
      */
-    public record Bounds(String lower, String upper, String rest) {}
+    public record Bounds(String lower, String upper, String unseen, String rest) {}
 
     public Night {
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
@@ -168,6 +169,16 @@ public record Night(
     /** The names of the variables that both read with other values. */
     public List<String> variablesUnlike(Night other) {
         return sharedVariables(other).filter(name -> !hasValueOf(other, name)).toList();
+    }
+
+    /** Whether it has this very value of a variable that is no date. */
+    public boolean hasTheLabelOf(Night other, String name) {
+        return variables.containsKey(name) && periodIn(name).isEmpty() && hasValueOf(other, name);
+    }
+
+    /** Whether its largest source is a published table, of which there is no sample. */
+    public boolean billsPublishedRows() {
+        return !sources.isEmpty() && sources.getFirst().isPublished();
     }
 
     /** Whether one of those names a day or a month. */

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** How the rows of one night stand to those of another, whatever their variables. The largest sources decide. */
 public final class Resemblance {
@@ -113,7 +114,9 @@ public final class Resemblance {
     /** Whether that holds of the rows that the scans pass. */
     public boolean passesTheSameRows() {
         return isCertain()
-                && own.stream().allMatch(match -> match.likeness != Likeness.SAME || match.pair.passesTheSameRows());
+                && (night.filtersAs(other)
+                        || own.stream()
+                                .allMatch(match -> match.likeness != Likeness.SAME || match.pair.passesTheSameRows()));
     }
 
     /** Whether it holds of the rows that both have billed, whatever their variables chose. */
@@ -134,11 +137,22 @@ public final class Resemblance {
                 && !night.isForThePeriodOf(other);
         boolean alike = hasEventsOfTheOtherDay()
                 || keepsItsLargestSource()
+                || (night.isForThePeriodOf(other) && rollsUpARunAgain())
                 || (!otherDate && likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS));
         return isCertainWhateverIsChosen()
                 || (alike
                         && !night.filtersOtherwiseThan(other)
                         && own.stream().noneMatch(match -> match.likeness == Likeness.OTHER));
+    }
+
+    private boolean rollsUpARunAgain() {
+        return likeness() == Likeness.CHANGED
+                && own.stream().allMatch(match -> match.pair.own().isPublished() || match.likeness == Likeness.SAME);
+    }
+
+    /** Whether neither reads a kind of source that the other does not. Fees and usage may share their customers. */
+    public boolean isOfOneKind() {
+        return Stream.concat(own.stream(), others.stream()).noneMatch(match -> match.likeness == Likeness.UNRELATED);
     }
 
     private boolean hasEventsOfTheOtherDay() {
@@ -153,14 +167,14 @@ public final class Resemblance {
         double rows = largest.pair.own().sample().rows();
         return (largest.likeness == Likeness.SAME
                         || (largest.likeness == Likeness.SAME_VALUES && largest.pair.hasAnotherLayout()))
+                && isOfOneKind()
                 && !largest.pair.own().isPublished()
                 && !largest.pair.keepsLookedUpKeys()
                 && !largest.pair.hasANewIdOrTime()
                 && own.stream()
                         .skip(1)
                         .filter(match -> match.likeness != Likeness.SAME)
-                        .allMatch(match -> match.likeness != Likeness.UNRELATED
-                                && !match.pair.hasANewIdOrTime()
+                        .allMatch(match -> !match.pair.hasANewIdOrTime()
                                 && 2 * match.pair.own().sample().rows() < rows);
     }
 
@@ -230,7 +244,12 @@ public final class Resemblance {
                         others.get(source).isNew() && third.others.get(source).isNew());
         BiPredicate<Likeness, Likeness> isCovered = (ours, theirs) ->
                 theirs.isAtLeastAsAlikeAs(ours) || (bothHaveNews && theirs.isAtLeastAsAlikeAs(Likeness.SAME_KEYS));
+        boolean keepsMoreTimes = likeness() != Likeness.SAME
+                && third.others.stream()
+                        .anyMatch(theirs -> theirs.pair.other().source() == deciding.pair.other().source()
+                                && deciding.pair.keepsTimesUnlike(theirs.pair));
         return isCovered.test(likeness(), third.likeness())
+                && (bothHaveNews || !keepsMoreTimes)
                 && IntStream.range(0, others.size())
                         .filter(source -> others.get(source).likeness.isAtLeastAsAlikeAs(Likeness.UNKNOWN))
                         .allMatch(source ->

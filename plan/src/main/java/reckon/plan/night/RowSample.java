@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -122,13 +123,13 @@ public record RowSample(
     }
 
     /**
-     * Whether it lacks a row that both of the others have. In a short list a customer is as unique as an id, so all must agree.
+     * Whether it lacks a row that both of the others have. In a short list a customer is as unique as an id, so all must
+     * agree, unless one that is mostly new on the other night shows it.
      *
      * @param unlessRuledOut whether it is enough that it lacks any row of the first, where the samples are too small to say more
      */
     boolean lacksARowOf(RowSample one, RowSample two, boolean unlessRuledOut) {
-        List<String> ids =
-                one.ids().stream().filter(id -> one.isUniqueIn(one.column(id))).toList();
+        List<String> ids = one.ids();
         boolean fewer = passed != null && one.passed != null && passed.rows < one.passed.rows;
         boolean inBoth = one.whole == null
                 || two.whole == null
@@ -141,14 +142,16 @@ public record RowSample(
                                         one.column(id).overlap(two.column(id)).isMost()))) {
             return false;
         }
-        return ids.stream().allMatch(id -> {
-            Sketch former = one.column(id);
-            Sketch own = isEmpty() ? Sketch.EMPTY : column(id);
-            return former.sharesBeyond(two.column(id), own)
-                    || (unlessRuledOut
-                            && !former.overlap(two.column(id)).exact()
-                            && (fewer || former.sharesBeyond(former, own)));
-        });
+        Function<String, Sketch> own = id -> isEmpty() ? Sketch.EMPTY : column(id);
+        Predicate<String> lacks = id -> one.column(id).sharesBeyond(two.column(id), own.apply(id));
+        Predicate<String> mayLack = id -> unlessRuledOut
+                && !one.column(id).overlap(two.column(id)).exact()
+                && (fewer || one.column(id).sharesBeyond(one.column(id), own.apply(id)));
+        return ids.stream().allMatch(lacks.or(mayLack))
+                || ids.stream()
+                        .filter(id -> one.column(id).estimate() >= SourcePair.LEAST_KEYS
+                                && one.column(id).overlap(two.column(id)).isLittle())
+                        .anyMatch(lacks);
     }
 
     List<String> times() {

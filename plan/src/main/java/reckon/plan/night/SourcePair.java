@@ -81,6 +81,12 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
         return ours().timesIn(day).stream().anyMatch(time -> column(time).isMost());
     }
 
+    /** Whether it keeps the other's times in a column in which a third night had new ones. */
+    boolean keepsTimesUnlike(SourcePair third) {
+        return ours().times().stream()
+                .anyMatch(time -> column(time).isMost() && third.column(time).isLittle());
+    }
+
     /** Whether the same ids come with other columns. */
     boolean hasAnotherLayout() {
         return !own.fields().equals(other.fields()) && keepsIds();

@@ -5,13 +5,18 @@ import static reckon.plan.Expr.Comparison.GREATER_OR_EQUAL;
 import static reckon.plan.Expr.Comparison.LESS;
 import static reckon.plan.Expr.Comparison.LESS_OR_EQUAL;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -24,7 +29,7 @@ import reckon.plan.Rel;
  * of them only labels the run, or prices its rows.
  */
 public final class FilterConstants {
-    private final IntPredicate isSampled;
+    private final BiPredicate<Integer, Integer> areOneSource;
     /** Those that each column is computed from. */
     private final Map<Column, SortedSet<String>> origins = new HashMap<>();
 
@@ -33,16 +38,59 @@ public final class FilterConstants {
     private final SortedSet<String> lower = new TreeSet<>();
     private final SortedSet<String> upper = new TreeSet<>();
     private final SortedSet<String> rest = new TreeSet<>();
+    private final SortedSet<String> hidden = new TreeSet<>();
 
-    /** @param isSampled of the sources whose scans sample the rows that pass */
-    public FilterConstants(Pipeline rewritten, IntPredicate isSampled) {
-        this.isSampled = isSampled;
+    /** @param areOneSource whether the scans of two sources, or of one, add the rows that pass to one sample */
+    public FilterConstants(Pipeline rewritten, BiPredicate<Integer, Integer> areOneSource) {
+        this.areOneSource = areOneSource;
         rewritten.steps().stream()
                 .filter(step -> step.role() != Pipeline.Role.CHECK)
                 .flatMap(step -> step.body().operators().toList().reversed().stream())
                 .forEach(this::visit);
         unsampled.addAll(rest);
         all.addAll(unsampled);
+        noteHiddenFilters(rewritten);
+    }
+
+    /** A source has one sample of all its scans, so that of a check or a report hides what a filter keeps from the numbers. */
+    private void noteHiddenFilters(Pipeline rewritten) {
+        List<Rel> operators = rewritten.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .toList();
+        for (Rel.Filter filter : sampledFiltersAmong(beforeNumbers(rewritten))) {
+            Predicate<Rel> ofItsSource = rel -> rel instanceof Rel.Scan scan
+                    && filter.operators().anyMatch(own -> own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
+            Set<String> constants = in(filter.predicate());
+            long filtered = sampledFiltersAmong(operators).stream()
+                    .filter(other -> other.operators().anyMatch(ofItsSource) && in(other.predicate()).containsAll(constants))
+                    .count();
+            if (filtered < operators.stream().filter(ofItsSource).count()) {
+                test(filter.predicate(), hidden, true);
+            }
+        }
+    }
+
+    private List<Rel.Filter> sampledFiltersAmong(List<Rel> operators) {
+        return operators.stream()
+                .filter(rel -> rel instanceof Rel.Filter && isInSampledScan(rel))
+                .map(Rel.Filter.class::cast)
+                .toList();
+    }
+
+    private static List<Rel> beforeNumbers(Pipeline rewritten) {
+        List<Rel> before = new ArrayList<>();
+        Set<String> read = new HashSet<>();
+        for (Pipeline.Step step : rewritten.steps().reversed()) {
+            if (read.contains(step.name()) || step.body().operators().anyMatch(Rel.Numbering.class::isInstance)) {
+                step.body().operators().forEach(rel -> {
+                    before.add(rel);
+                    if (rel instanceof Rel.Read earlier) {
+                        read.add(earlier.step());
+                    }
+                });
+            }
+        }
+        return before;
     }
 
     public List<String> all() {
@@ -63,7 +111,12 @@ public final class FilterConstants {
         return List.copyOf(upper);
     }
 
-    /** The unsampled ones that choose in any other way than as a bound. */
+    /** The unsampled ones, and those whose effect another scan of their source hides. */
+    public List<String> unseen() {
+        return Stream.concat(unsampled.stream(), hidden.stream()).distinct().sorted().toList();
+    }
+
+    /** The unseen ones that choose in any other way than as a bound. */
     public List<String> rest() {
         return List.copyOf(rest);
     }
@@ -100,10 +153,14 @@ public final class FilterConstants {
     }
 
     private void test(Expr predicate, boolean sampled) {
-        (sampled ? all : unsampled).addAll(in(predicate));
+        test(predicate, sampled ? all : unsampled, !sampled);
+    }
+
+    private void test(Expr predicate, Set<String> kind, boolean unseen) {
+        kind.addAll(in(predicate));
         for (Expr term : predicate.conjuncts()) {
             SortedSet<String> others = in(term instanceof Expr.Compare compare ? withoutBound(compare) : term);
-            rest.addAll(sampled ? List.of() : others);
+            rest.addAll(unseen ? others : List.of());
         }
     }
 
@@ -121,7 +178,7 @@ public final class FilterConstants {
 
     private boolean isInSampledScan(Rel rel) {
         return switch (rel) {
-            case Rel.Scan scan -> isSampled.test(scan.source());
+            case Rel.Scan scan -> areOneSource.test(scan.source(), scan.source());
             case Rel.Sieve sieve -> isInSampledScan(sieve.input());
             case Rel.Project project -> Rels.onlyRenames(project) && isInSampledScan(project.input());
             case Rel.Filter filter ->
