@@ -112,7 +112,8 @@ public final class Replacements {
             // The other date may be only that of the invoices.
             boolean named = !night.filtersOtherwiseThan(former)
                     && (continuesIt || sharesADayOfItsOwn(night, former, line, published));
-            boolean same = rows.map(found -> found.isCertainWhateverIsChosen() || (named && found.likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)))
+            boolean same = rows.map(found -> found.isCertainWhateverIsChosen()
+                            || (named && found.likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)))
                     .orElse(former.sources().isEmpty());
             return same
                     ? Optional.empty()
@@ -121,8 +122,11 @@ public final class Replacements {
                             "Run '%s' is for another date and has other rows,%s If that run should not stand, give --again too."
                                     .formatted(key, lost)));
         }
-        boolean namesIt = night.isForThePeriodOf(former) || continuesIt;
-        return rows.filter(found -> !namesIt && found.showsAnotherNight())
+        boolean otherValues = night.isForOtherValuesThan(former);
+        boolean namesIt = (night.isForThePeriodOf(former) && !otherValues) || continuesIt;
+        return rows.filter(found -> !namesIt
+                        && (found.showsAnotherNight()
+                                || (otherValues && found.passesTheSameRows() && !found.isCertainWhateverIsChosen())))
                 .map(_ -> new Refused(
                         Reason.INVALID,
                         ("Run '%s' has other rows, and may be another night,%s If that run should not stand, use a key"
@@ -142,7 +146,8 @@ public final class Replacements {
 
     private static boolean isOnePipeline(Run one, Run two) {
         return !Collections.disjoint(one.profile().tables(), two.profile().tables())
-                && !Collections.disjoint(one.result().drawn().keySet(), two.result().drawn().keySet());
+                && !Collections.disjoint(
+                        one.result().drawn().keySet(), two.result().drawn().keySet());
     }
 
     /** As {@code night-1-b} does {@code night-1}, and {@code night-10} does not. */

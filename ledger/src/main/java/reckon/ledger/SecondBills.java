@@ -230,7 +230,8 @@ final class SecondBills {
     private static boolean shareAFile(Rival one, Rival two) {
         return (one.night.mayOverlap() && one.night.mayShareAFileWith(two.night))
                 || Resemblance.of(one.night, two.night)
-                        .filter(rows -> rows.isCertain() || rows.repeatedFile(two.run.key()).isPresent())
+                        .filter(rows -> rows.isCertain()
+                                || rows.repeatedFile(two.run.key()).isPresent())
                         .isPresent();
     }
 
@@ -308,7 +309,10 @@ final class SecondBills {
     }
 
     private boolean standApart(Rival one, Rival two) {
-        return !published.standingFor(one.run).id().equals(published.standingFor(two.run).id());
+        return !published
+                .standingFor(one.run)
+                .id()
+                .equals(published.standingFor(two.run).id());
     }
 
     /** Published rows have no sample, so they may be a copy of the files that billed the period, until two such runs stand. */
@@ -318,7 +322,8 @@ final class SecondBills {
                 && !one.isForOtherValuesThan(two);
         return rows.likeness() == Likeness.UNRELATED
                 && bothWays.test(night, rival.night)
-                && !Collections.disjoint(run.profile().tables(), rival.run.profile().tables())
+                && !Collections.disjoint(
+                        run.profile().tables(), rival.run.profile().tables())
                 && history.stream()
                         .filter(one -> one.night.billsPublishedRows())
                         .noneMatch(one -> history.stream()

@@ -74,14 +74,12 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
             case RELABELLED ->
                 "This night is already billed: %s for the same day and mostly the same rows of %s, with another value of '%s'."
                                 .formatted(twin, rows.source(), String.join("', '", unlike(night)))
-                        + waysOn(standing) + " If each night's rows are due for both values, later nights will not need that.";
+                        + waysOn(standing)
+                        + " If each night's rows are due for both values, later nights will not need that.";
             case OTHER_LABEL ->
                 ("This night is already billed, as far as can be told: %s, and %s. Nothing shows that the other value of '%s'"
                                         + " picks other rows.")
-                                .formatted(
-                                        twin,
-                                        doubt().formatted(rows.source()),
-String.join("', '", unlike(night)))
+                                .formatted(twin, doubt().formatted(rows.source()), String.join("', '", unlike(night)))
                         + waysOn(standing)
                         + " If such rows are due for each value, as fixed fees are, give --again this once; later runs will"
                         + " not need that.";
@@ -98,7 +96,8 @@ String.join("', '", unlike(night)))
     }
 
     private String describe() {
-        return "key '%s'%s %s".formatted(run.key(), standing.equals(run.key()) ? "" : ", now '" + standing + "',", deed);
+        return "key '%s'%s %s"
+                .formatted(run.key(), standing.equals(run.key()) ? "" : ", now '" + standing + "',", deed);
     }
 
     private List<String> unlike(Night night) {

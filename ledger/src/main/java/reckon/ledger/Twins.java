@@ -73,12 +73,14 @@ final class Twins {
                 .map(twin -> twin.explain(night))
                 .or(() -> missedBills(night))
                 .or(() -> formerTwin(run, night, committed, published))
-                .map(why -> billed(why + loss.map(also -> " Also: " + also.message()).orElse("")))
+                .map(why -> billed(
+                        why + loss.map(also -> " Also: " + also.message()).orElse("")))
                 .or(() -> loss);
     }
 
     private static boolean correctsASecondBill(Run run, PublishedRuns published) {
-        Night first = published.lineFrom(run.profile().replaces()).getLast().profile().night();
+        Night first =
+                published.lineFrom(run.profile().replaces()).getLast().profile().night();
         return first != null && first.mayOverlap();
     }
 

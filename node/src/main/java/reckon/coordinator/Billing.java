@@ -89,11 +89,16 @@ final class Billing {
         FilterConstants constants = new FilterConstants(
                 plans.rewritten(),
                 (one, two) -> billed.stream()
-                        .anyMatch(source -> !source.isPublished() && source.merged().containsAll(List.of(one, two))));
+                        .anyMatch(source ->
+                                !source.isPublished() && source.merged().containsAll(List.of(one, two))));
         filters = new Night.Filters(
                 hashOf(constants.all()),
                 hashOf(constants.unsampled()),
-                new Night.Bounds(hashOf(constants.lower()), hashOf(constants.upper()), hashOf(constants.unseen()), hashOf(constants.rest())));
+                new Night.Bounds(
+                        hashOf(constants.lower()),
+                        hashOf(constants.upper()),
+                        hashOf(constants.unseen()),
+                        hashOf(constants.rest())));
     }
 
     private static Pipeline tellingItsDay(Planning planning) {

@@ -39,8 +39,8 @@ record RepeatedFiles(Records records, List<Source> sources) {
                         .filter(earlier -> (!night.isForOtherValuesThan(earlier) || night.filtersAs(earlier))
                                 && night.mayShareAFileWith(earlier))
                         .isPresent())
-                .sorted(Comparator.comparing(run ->
-                        night.isForOtherValuesThan(Objects.requireNonNull(run.profile().night()))))
+                .sorted(Comparator.comparing(run -> night.isForOtherValuesThan(
+                        Objects.requireNonNull(run.profile().night()))))
                 .limit(LATEST_RUNS)
                 .toList();
         return Parallel.map(possible, AT_ONCE, run -> in(night, run)).stream()

@@ -131,7 +131,8 @@ class LabelsTest {
             office.publish("night" + day, sql, with(set("2027-01-0" + day, "2026-07-01"), "again", day == 2));
         }
         office.write("meters.parquet", readings.formatted(4));
-        assertThat(office.refusal("night4", sql, with(set("2027-01-04", "2026-07-01"), "replaces", office.key("night3"))))
+        assertThat(office.refusal(
+                        "night4", sql, with(set("2027-01-04", "2026-07-01"), "replaces", office.key("night3"))))
                 .contains("another date");
     }
 
@@ -167,7 +168,8 @@ class LabelsTest {
         String sql = LABELLED.replace("events/*", "meters");
         office.writeCustomers(customers, "1.5");
         for (int day = 1; day <= 2; day++) {
-            office.write("meters.parquet", "SELECT range AS customer, range * %d.5 AS weight FROM range(40)".formatted(day));
+            office.write(
+                    "meters.parquet", "SELECT range AS customer, range * %d.5 AS weight FROM range(40)".formatted(day));
             office.publish("night" + day, sql, set("2027-01-0" + day, ""));
         }
     }
@@ -237,7 +239,9 @@ class LabelsTest {
     void aLargeNightWithAFilterIsKnownUnderAnotherDate() {
         String sql = numbered("""
                 SELECT customer AS id, sum(amount), getvariable('day') AS day FROM 'large.parquet' WHERE ok GROUP BY ALL""");
-        office.write("large.parquet", "SELECT range % 9 AS customer, 1.5 AS amount, range % 20 > 0 AS ok FROM range(4100000)");
+        office.write(
+                "large.parquet",
+                "SELECT range % 9 AS customer, 1.5 AS amount, range % 20 > 0 AS ok FROM range(4100000)");
         office.publish("first", sql, set("2027-01-04", ""));
         office.assertBilled(sql, set("2027-01-05", ""));
     }

@@ -100,6 +100,17 @@ class ReplacingTest {
     }
 
     @Test
+    void soIsAnotherDepotsRunOfTheSameDay() {
+        String sql =
+                BILLING.replace("AS amount", "AS amount, getvariable('day') AS day, getvariable('depot') AS depot");
+        office.publish("north", sql, "variables", Map.of("day", "2027-01-04", "depot", "north"));
+        office.deliver(2000);
+        Map<String, String> south = Map.of("day", "2027-01-04", "depot", "south");
+        assertThat(office.refusal("south", sql, "variables", south, "replaces", office.key("north")))
+                .contains("other rows", "--again");
+    }
+
+    @Test
     void toInsistOnThatBillsNoOtherRunsRowsAgain() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
         Map<String, String> tuesday = Map.of("day", "2027-01-05");
@@ -147,7 +158,11 @@ class ReplacingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"FROM $e UNION ALL SELECT * REPLACE ('late' AS note) FROM $e WHERE id % 3 = 0", "SELECT *, uuid() AS message FROM $e"})
+    @ValueSource(
+            strings = {
+                "FROM $e UNION ALL SELECT * REPLACE ('late' AS note) FROM $e WHERE id % 3 = 0",
+                "SELECT *, uuid() AS message FROM $e"
+            })
     void orWhoseIdIsNotTheOnlyUniqueColumn(String records) throws IOException {
         office.remove("events");
         office.write("events/a.parquet", records.replace("$e", "(" + events(0, 60) + ")"));

@@ -143,7 +143,8 @@ class UndecidableNightsTest {
     @Test
     void aCorrectionWithOneRowOfALaterDayIsRefusedWhereTheDataPicksTheDay() {
         String sql = numbered("FROM 'orders.parquet' WHERE day = (SELECT max(day) FROM 'orders.parquet')");
-        String orders = "SELECT range AS id, range * 1.5 AS amount, DATE '2027-01-04' + (range // 100)::INT AS day FROM range(%d)";
+        String orders =
+                "SELECT range AS id, range * 1.5 AS amount, DATE '2027-01-04' + (range // 100)::INT AS day FROM range(%d)";
         office.write("orders.parquet", orders.formatted(100));
         office.publish("first", sql);
         office.write("orders.parquet", orders.formatted(101));

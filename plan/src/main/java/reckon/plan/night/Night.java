@@ -68,7 +68,12 @@ public record Night(
      * @param unsampled of those whose effect no sample shows
      * @param bounds null up to release 0.6.0
      */
-    public record Filters(String all, String unsampled, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Bounds bounds) {
+    public record Filters(
+            String all,
+            String unsampled,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Bounds bounds) {
         /** Where one bound moves alone, the rows of one night are among the other's. New input may lie above a lower one. */
         private boolean mayPickUnseenBeside(Filters other, boolean sameInput) {
             Bounds theirs = other.bounds;
@@ -222,7 +227,8 @@ public record Night(
         return picksAnotherDayThan(other)
                 || (filters != null
                         && other.filters != null
-                        && !(filters.all.equals(other.filters.all) && filters.unsampled.equals(other.filters.unsampled)));
+                        && !(filters.all.equals(other.filters.all)
+                                && filters.unsampled.equals(other.filters.unsampled)));
     }
 
     /** Whether the two are known to take the same rows of a file that both read, whatever their variables. */

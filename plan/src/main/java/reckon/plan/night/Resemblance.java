@@ -122,7 +122,10 @@ public final class Resemblance {
     /** Whether it holds of the rows that both have billed, whatever their variables chose. */
     public boolean isCertainWhateverIsChosen() {
         boolean sameInput = own.stream()
-                .allMatch(match -> match.pair.own().sample().hasAsManyRowsAs(match.pair.other().sample()));
+                .allMatch(match -> match.pair
+                        .own()
+                        .sample()
+                        .hasAsManyRowsAs(match.pair.other().sample()));
         return passesTheSameRows() && !night.picksUnseenBeside(other, sameInput);
     }
 
@@ -246,7 +249,8 @@ public final class Resemblance {
                 theirs.isAtLeastAsAlikeAs(ours) || (bothHaveNews && theirs.isAtLeastAsAlikeAs(Likeness.SAME_KEYS));
         boolean keepsMoreTimes = likeness() != Likeness.SAME
                 && third.others.stream()
-                        .anyMatch(theirs -> theirs.pair.other().source() == deciding.pair.other().source()
+                        .anyMatch(theirs -> theirs.pair.other().source()
+                                        == deciding.pair.other().source()
                                 && deciding.pair.keepsTimesUnlike(theirs.pair));
         return isCovered.test(likeness(), third.likeness())
                 && (bothHaveNews || !keepsMoreTimes)

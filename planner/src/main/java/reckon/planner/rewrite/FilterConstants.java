@@ -59,10 +59,13 @@ public final class FilterConstants {
                 .toList();
         for (Rel.Filter filter : sampledFiltersAmong(beforeNumbers(rewritten))) {
             Predicate<Rel> ofItsSource = rel -> rel instanceof Rel.Scan scan
-                    && filter.operators().anyMatch(own -> own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
+                    && filter.operators()
+                            .anyMatch(own ->
+                                    own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
             Set<String> constants = in(filter.predicate());
             long filtered = sampledFiltersAmong(operators).stream()
-                    .filter(other -> other.operators().anyMatch(ofItsSource) && in(other.predicate()).containsAll(constants))
+                    .filter(other -> other.operators().anyMatch(ofItsSource)
+                            && in(other.predicate()).containsAll(constants))
                     .count();
             if (filtered < operators.stream().filter(ofItsSource).count()) {
                 test(filter.predicate(), hidden, true);
@@ -113,7 +116,10 @@ public final class FilterConstants {
 
     /** The unsampled ones, and those whose effect another scan of their source hides. */
     public List<String> unseen() {
-        return Stream.concat(unsampled.stream(), hidden.stream()).distinct().sorted().toList();
+        return Stream.concat(unsampled.stream(), hidden.stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** The unseen ones that choose in any other way than as a bound. */
