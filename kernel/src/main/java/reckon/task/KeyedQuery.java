@@ -1,5 +1,6 @@
 package reckon.task;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -31,10 +32,8 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
     /** Keys whose hashes differ have parted long before. */
     private static final int MOST_SPLITS = 8;
 
-    /** DuckDB's tree over a partition has a state for so many rows, and cannot spill. */
-    private static final double ROWS_PER_STATE = 15;
-
     private static final int TREE_SHARE = 3;
+    private static final int HASH_BUCKETS = 1024;
 
     private static final Set<String> HOLD_VALUES =
             Set.of("median", "mad", "quantile", "quantile_cont", "quantile_disc", "histogram");
@@ -49,7 +48,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                         && !r.keys().isEmpty()
                         && r.calls().stream().anyMatch(KeyedQuery::holdsValues);
             case Rel.Window r ->
-                !Window.supports(r) && (treeBytesPerRow(r) > 0 || (!r.keys().isEmpty() && isSplittable(r)));
+                !Window.supports(r) && (treeBytesPerRow(r) > 0 || FrameTrees.canEndTheProcess(r) || (!r.keys().isEmpty() && isSplittable(r)));
             default -> false;
         };
     }
@@ -66,14 +65,12 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         return calls.stream()
                 .filter(call -> !OrderSensitivity.onlyRounds(call.call()) && !isOfWholePartition(call, rel))
                 .flatMap(call -> Statistic.of(call.call()).stream())
-                .mapToDouble(statistic -> StatisticFunctions.stateBytes(statistic) / ROWS_PER_STATE)
+                .mapToDouble(statistic -> StatisticFunctions.stateBytes(statistic) / FrameTrees.ROWS_PER_STATE)
                 .sum();
     }
 
     private static boolean isOfWholePartition(WindowCall call, Rel rel) {
-        return call.frame().equals(WindowCall.Frame.WHOLE)
-                || (call.frame().equals(WindowCall.Frame.DEFAULT)
-                        && ((Rel.Window) rel).orderBy().isEmpty());
+        return FrameTrees.isOfWholePartition(call, (Rel.Window) rel);
     }
 
     private static boolean holdsValues(AggregateCall call) {
@@ -93,7 +90,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
             held.add(batch);
             bytes += JoinRoom.bytesOf(batch, batch);
-            if (bytes > task.slot().duckBytes() / INPUT_SHARE) {
+            if (bytes > task.slot().duckBytes() / INPUT_SHARE || !isSafe(held.rows())) {
                 return inParts(Streams.followedBy(held.take(), rows), splits);
             }
         }
@@ -125,6 +122,11 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
 
     /** If exact statistics would not fit, DuckDB's own do the work. Their last bits follow the plan. */
     private BatchStream alone(HeldRows rows) {
+        if (!isSafe(rows.rows()) && !isSafe(largestPartition(rows))) {
+            throw new ReckonException(
+                    ReckonException.Kind.MEMORY,
+                    "Out of Memory: the frames of a window's partition do not fit. Give workers more memory, or aggregate first.");
+        }
         boolean fits =
                 rows.rows() * treeBytesPerRow(rel) * TREE_SHARE <= task.slot().duckBytes();
         Fragment fragment = new Fragment(
@@ -138,6 +140,27 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                 rel.mapInputs(_ -> new Rel.Values(layout(), List.of())),
                 wanted,
                 Evaluator.serving(input));
+    }
+
+    private boolean isSafe(long rows) {
+        return FrameTrees.areSafe(rel, rows, task.slot().duckBytes());
+    }
+
+    /** With the few others that have a like hash. */
+    private long largestPartition(HeldRows rows) {
+        if (keys.isEmpty()) {
+            return rows.rows();
+        }
+        Canonical canonical = new Canonical(keys, keys);
+        BatchStream ofKeys = rows.read(false, Batches.positions(keys, layout()));
+        long[] counts = new long[HASH_BUCKETS];
+        for (Batch batch = ofKeys.next(); batch != null; batch = ofKeys.next()) {
+            long[] hashes = Hashes.ofRows(canonical.of(batch));
+            for (int row = 0; row < batch.rows(); row++) {
+                counts[Math.floorMod(hashes[row], HASH_BUCKETS)]++;
+            }
+        }
+        return Arrays.stream(counts).max().orElseThrow();
     }
 
     private boolean hasOneKey(HeldRows rows) {

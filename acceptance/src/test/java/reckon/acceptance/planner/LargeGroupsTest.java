@@ -3,6 +3,11 @@ package reckon.acceptance.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Objects;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,22 @@ class LargeGroupsTest {
                 CREATE TABLE r AS
                 SELECT id, round(corr(a, b) OVER w, 3) AS c, round(regr_r2(a, id) OVER w, 3) AS r, round(corr(b, id) OVER w, 3) AS d
                 FROM (SELECT id, a, b FROM 't/*.parquet') WINDOW w AS (ORDER BY id) QUALIFY id % 1000 = 999""", InProcess.OPTIONS);
+    }
+
+    /** DuckDB ends the process if it finds no room for the states of these. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            max(depot, 2)  | 24 |
+            entropy(depot) | 40 | PARTITION BY id % 1000 = 0
+            """)
+    void framesWhoseStatesDoNotFitFailTheTaskAndNotTheWorker(String call, int calls, String partitions) {
+        String columns = IntStream.range(0, calls)
+                .mapToObj(i -> call + " OVER (w ROWS BETWEEN " + i + " PRECEDING AND 1 FOLLOWING) AS v" + i)
+                .collect(Collectors.joining(", "));
+        String sql = "CREATE TABLE r AS SELECT " + columns + " FROM 't/*.parquet' WINDOW w AS ("
+                + Objects.requireNonNullElse(partitions, "") + " ORDER BY id)";
+        assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS.asNaive().withRowsPerTask(10_000_000)))
+                .hasMessageContaining("Out of Memory");
     }
 
     @Test
