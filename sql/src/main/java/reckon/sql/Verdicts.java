@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +76,8 @@ final class Verdicts {
         }
         return switch (Nodes.type(formula)) {
             case "BOUND_REF" -> at(slots, formula.path("index").asInt(0));
-            case "VALUE_CONSTANT" ->
-                new Outcomes(false, Set.of(formula.path("value").path("value").toString()));
-            case "OPERATOR_CAST" -> of(Nodes.child(formula, 0), slots);
+            case "VALUE_CONSTANT" -> new Outcomes(false, Set.of(nameOf(formula.path("value"))));
+            case "OPERATOR_CAST" -> ofCast(Nodes.child(formula, 0), slots);
             case "CASE_EXPR" -> {
                 List<JsonNode> results = Lists.map(Nodes.list(formula, "case_checks"), when -> when.path("then_expr"));
                 List<Outcomes> all =
@@ -88,6 +88,31 @@ final class Verdicts {
             }
             default -> ofCall(formula, Lists.map(Nodes.list(formula, "children"), operand -> of(operand, slots)));
         };
+    }
+
+    /** A DECIMAL is stored in units of its scale, and a date or time in those of its type. */
+    private static String nameOf(JsonNode constant) {
+        JsonNode type = constant.path("type");
+        JsonNode value = constant.path("value");
+        if (value.isIntegralNumber() && Nodes.text(type, "id").matches(CutConstants.EXACT_TYPES)) {
+            return new BigDecimal(value.bigIntegerValue(), Types.read(type).scale())
+                    .stripTrailingZeros()
+                    .toString();
+        }
+        return Nodes.flag(constant, "is_null") ? "" : type + " " + value;
+    }
+
+    /** The last cast gives all branches one type. One before it may have rounded. */
+    private static Outcomes ofCast(JsonNode operand, List<Outcomes> slots) {
+        Outcomes given = of(operand, slots);
+        if (!Nodes.type(operand).equals("OPERATOR_CAST")) {
+            return given;
+        }
+        return new Outcomes(
+                given.raises,
+                given.values.stream()
+                        .map(name -> name.isEmpty() ? name : name + " as " + Types.declared(operand))
+                        .collect(Collectors.toSet()));
     }
 
     private static Outcomes ofCall(JsonNode call, List<Outcomes> operands) {

@@ -63,6 +63,8 @@ class ChecksTest {
             FROM t WHERE CASE WHEN i IS NULL THEN error('no') WHEN i = 3 THEN true ELSE false END => found 1 row
             FROM t WHERE if(i < 0, error('no'), true) AND i = 3 => found 1 row
             WITH c AS (SELECT if(i < 0, error('no'), i) FROM t WHERE i = 3) FROM c => found 1 row
+            FROM t WHERE CASE WHEN i = 3 THEN 1.5 WHEN i >= 0 THEN 15 ELSE error('no') END < 5 => found 1 row
+            FROM t WHERE CASE WHEN i = 3 THEN 1.5 WHEN i >= 0 THEN 1.5::INTEGER ELSE error('no') END < 2 => found 1 row
             SELECT 'three' FROM t WHERE if(i < 0, error('no'), i) = 3 => found 1 row
             SELECT CASE WHEN i < 0 THEN error('no') WHEN i = 3 THEN 'a' ELSE 'b' END FROM t WHERE i = 3 => found 1 row
             SELECT count(*) FROM t WHERE if(i < 0, error('no'), i) = 3 => found 1 row
@@ -89,6 +91,7 @@ class ChecksTest {
     @ValueSource(
             strings = {
                 "FROM t WHERE i < 0",
+                "SELECT CASE WHEN i < 0 THEN error('no') WHEN i < 9 THEN 1 ELSE 1.0 END FROM t WHERE i > 3",
                 "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL FROM r WHERE n < 1) SELECT if(i < n - 1, error('no'), i) FROM t, r ORDER BY i",
                 "FROM t WHERE coalesce(i, error('none')) < 0",
                 "WITH c AS (SELECT if(i < 0, error('no'), true) FROM t WHERE i > 3) FROM c",
