@@ -21,7 +21,8 @@ final class PipelineFile {
             names = "--input",
             required = true,
             paramLabel = "DIR",
-            description = "The folder or s3:// address that the pipeline's paths are relative to.")
+            description =
+                    "The folder that the pipeline's paths are relative to. Except for reference, it can be an address on S3.")
     String input;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "The text of getvariable('NAME').")

@@ -54,6 +54,10 @@ final class ReferenceCommand implements Callable<Integer> {
     @Option(names = "--max-rejects", paramLabel = "N", description = "As for run.")
     long maxRejects = RejectTable.DEFAULT_MAX_ROWS;
 
+    @Option(names = "--expect", paramLabel = "LIST", description = "As for run.")
+    @Nullable
+    Path expect;
+
     @Mixin
     Printer printer;
 
@@ -79,6 +83,7 @@ final class ReferenceCommand implements Callable<Integer> {
                     pipeline.file.toString(),
                     sql,
                     pipeline.variables,
+                    expect == null ? List.of() : ExpectedList.read(expect),
                     spec -> view.map(runs -> runs.filesOf(spec)).orElse(List.of()));
             tables = reference.run(
                     pipeline.file.toString(),
@@ -101,6 +106,7 @@ final class ReferenceCommand implements Callable<Integer> {
         PlanningOptions planning = new PlanningOptions();
         planning.pipeline = pipeline;
         planning.replaces = replaces;
+        planning.expect = expect;
         planning.allowGaps = true;
 
         return planning.here(

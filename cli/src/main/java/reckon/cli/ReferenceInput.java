@@ -18,12 +18,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.input.Catalog;
+import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.input.LocalSite;
 import reckon.input.Parallel;
 import reckon.input.PublishedFile;
 import reckon.input.Scanner;
 import reckon.plan.Column;
+import reckon.plan.ExpectedFile;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
@@ -67,16 +69,21 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             String file,
             String sql,
             Map<String, String> variables,
+            List<ExpectedFile> expected,
             Function<SourceSpec, List<PublishedFile>> published) {
+        InputFiles files = new InputFiles(root, site, new TreeMap<>());
+        Delivery delivery = new Delivery(files, expected);
         Pipeline pipeline;
         try {
             catalog.show(published);
-            pipeline =
-                    Binder.bind(file, sql, new BindSettings(variables, Instant.now(), timeZone), _ -> {}, catalog::pin);
+            pipeline = Binder.bind(
+                    file, sql, new BindSettings(variables, Instant.now(), timeZone), delivery::foresee, catalog::pin);
         } catch (ReckonException unbound) {
+            delivery.requireListedFiles();
             return;
         }
-        catalog.check(pipeline, ReadFields.of(pipeline), new InputFiles(root, site, new TreeMap<>()), _ -> false);
+        delivery.requireAsListed(pipeline.sources());
+        catalog.check(pipeline, ReadFields.of(pipeline), files, delivery::isListed);
     }
 
     @Override

@@ -14,8 +14,8 @@ final class FrameTrees {
     static final double ROWS_PER_STATE = 15;
 
     /** What a tree has for each state of the functions with a destructor, with its pointer. */
-    private static final Map<String, Integer> DESTROYED_BYTES = Map.of(
-            "histogram", 16, "approx_top_k", 16, "entropy", 24, "approx_quantile", 24, "reservoir_quantile", 40);
+    private static final Map<String, Integer> DESTROYED_BYTES =
+            Map.of("histogram", 16, "approx_top_k", 16, "entropy", 24, "approx_quantile", 24, "reservoir_quantile", 40);
 
     /** With a count, as in {@code max(x, 3)}, these have one too. */
     private static final String RANKING = "(arg_?)?(min|max)(_by|_null|_nulls_last)?";

@@ -48,7 +48,10 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
                         && !r.keys().isEmpty()
                         && r.calls().stream().anyMatch(KeyedQuery::holdsValues);
             case Rel.Window r ->
-                !Window.supports(r) && (treeBytesPerRow(r) > 0 || FrameTrees.canEndTheProcess(r) || (!r.keys().isEmpty() && isSplittable(r)));
+                !Window.supports(r)
+                        && (treeBytesPerRow(r) > 0
+                                || FrameTrees.canEndTheProcess(r)
+                                || (!r.keys().isEmpty() && isSplittable(r)));
             default -> false;
         };
     }
