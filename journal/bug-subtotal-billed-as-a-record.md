@@ -11,6 +11,10 @@ ends the run, and a report shows itself early.
 
 **What lost.** Accepting any run of rows above as the addends: with small counts, a customer called Total meets one in three times.
 
+**Names that were spared too widely.** Another independent tester (a model) found that 0.6.0 billed `Subtotal Acme Ltd,,120.00` below its one record, and
+`End of month,,200.00` below two. Any label that ended in a legal form or a period had passed for the name of a company or a charge. Now only a company
+called just `Subtotal Ltd` or `Grand Total Ltd` does. A record such as `Grand Total Logistics Ltd,,9` needs `only_records = true`.
+
 **Cost.** One table look-up for each of up to 48 bytes a row. A scan of 4 million rows of five columns went from about 1.0 s to 1.1 s on a busy machine.
 
-**Test.** `CsvEndLinesTest.aTotalIsFoundBetweenManyRecords`, and `aRecordThatResemblesOneThereIsARow` for the other direction.
+**Test.** `CsvEndLinesTest.whatAReportAddsIsRefused` and `aTotalIsFoundBetweenManyRecords`, and `aRecordThatResemblesOneThereIsARow` for the other direction.

@@ -32,7 +32,7 @@ final class EndLines {
     private static final Predicate<String> SENTENCE = Pattern.compile(" |^<").asPredicate();
     /** These make the name of a charge of any first word: End of month adjustment, Trailer rental. */
     private static final String CHARGE =
-            "\\b(adjustment|correction|fee|(sur)?charge|rent(al)?|hire|credit|discount|rebate|bonus|ltd|inc|gmbh|month|quarter|year)s?\\.?$";
+            "\\b(adjustment|correction|fee|(sur)?charge|rent(al)?|hire|credit|discount|rebate|bonus)s?\\.?$";
 
     private static final Predicate<String> LABEL = Pattern.compile("(?iu)\\W*(" + TotalsLine.WORD
                     + "|average|(count|rows|records|trailer|footer|eof|ende?)(?!.*" + CHARGE + "))([ :(].*|_\\D*|\\W*)")

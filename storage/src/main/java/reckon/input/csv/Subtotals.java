@@ -18,9 +18,9 @@ final class Subtotals {
     private static final Pattern SURE_LABEL = Pattern.compile(
             "(?iu)\\W*(sub[- ]?total|grand total|(zwischen|gesamt|end)summe|sous-total)(?<rest>[ :(].*|\\W*)");
 
-    /** The word's meaning in medicine, or a company. Any other words may be those of a group. */
+    /** The word's meaning in medicine, or a company of just that name. Any other words may be those of a group. */
     private static final Pattern NAME =
-            Pattern.compile("(?iu).*(tomy|tomie|resection|occlusion| (ltd|inc|llc|plc|gmbh|ag))\\.?");
+            Pattern.compile("(?iu)(.*(e[ck]tom(y|ie)|resection|occlusion)| (ltd|inc|llc|plc|gmbh|ag))\\.?");
 
     /** The labels of {@link TotalsLine} start so. */
     private static final int[] STARTS = Stream.of(
