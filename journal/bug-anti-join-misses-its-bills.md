@@ -15,4 +15,4 @@ A row there refuses the run. It is exact and distributed. A pipeline without num
 **Cost.** A second scan of those columns of the earlier tables, and a join, only where there is a window or a key is not written as it is. The recipe of the week keeps its plan.
 That was not timed. A second pipeline without numbers under the same keys needs `--again` once.
 
-**Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, `.butAFeeIsDueAgainOnceItsBillIsOutOfTheWindow`, `.oneWithoutNumbersWhoseOnlyTableIsRenamedIsRefusedAndAnotherPipelineNeedsAgainOnce`.
+**Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, `.oneWithoutNumbersWhoseOnlyTableIsRenamedIsRefusedAndAnotherPipelineNeedsAgainOnce`.

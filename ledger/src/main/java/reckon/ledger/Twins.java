@@ -3,6 +3,7 @@ package reckon.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
@@ -72,6 +73,7 @@ final class Twins {
                 .twin()
                 .map(twin -> twin.explain(night))
                 .or(() -> missedBills(night))
+                .or(() -> redatedBills(night, published))
                 .or(() -> formerTwin(run, night, committed, published))
                 .map(why -> billed(
                         why + loss.map(also -> " Also: " + also.message()).orElse("")))
@@ -89,8 +91,24 @@ final class Twins {
                 .map(_ ->
                         ("Rows of this night are already billed: it would write rows that published/%s has. The pipeline"
                                         + " means to leave those out, and misses them. Widen its window of dates, or look them up by the"
-                                        + " very values that it writes. To bill the same rows a second time, give --again.")
+                                        + " very values that it writes, and by IS NOT DISTINCT FROM where one can be NULL. To bill the same rows a second time, give --again.")
                                 .formatted(String.join(", published/", night.leavesOut())));
+    }
+
+    /** A run that stands and was told to do the same shows that such rows are due again. */
+    private static Optional<String> redatedBills(Night night, PublishedRuns published) {
+        if (night.redatesItsBills() == null
+                || published.all().stream()
+                        .filter(other -> published.replacementOf(other.key()).isEmpty())
+                        .flatMap(other -> Stream.ofNullable(other.profile().night()))
+                        .anyMatch(other -> other.redatesItsBills() != null
+                                && other.leavesOut().equals(night.leavesOut()))) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                ("Rows of this night are already billed: published/%s has their keys, on dates outside the pipeline's"
+                                + " window. Widen the window. If such rows are due again, as fees are, give --again this once.")
+                        .formatted(String.join(", published/", night.leavesOut())));
     }
 
     /** The leader has compared it with the runs of stored format 1, which kept no samples. */

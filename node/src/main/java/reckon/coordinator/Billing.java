@@ -57,7 +57,7 @@ final class Billing {
         LeavesOutBilled.Proof leaving = LeavesOutBilled.in(planning.pipeline(), hasTable);
         Pipeline telling = tellingItsDay(planning);
         Plans plans = Planner.plan(
-                request.again() ? telling : BilledAgain.tell(planning.pipeline(), telling, leaving, hasTable),
+                BilledAgain.tell(planning.pipeline(), telling, leaving, hasTable),
                 planning.statistics(),
                 planning.options(),
                 Plans::new);
@@ -181,6 +181,7 @@ final class Billing {
                 "",
                 billed,
                 List.of(),
+                null,
                 null,
                 "");
     }

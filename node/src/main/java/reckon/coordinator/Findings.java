@@ -12,12 +12,14 @@ final class Findings {
     private Findings() {}
 
     static boolean isTable(String name) {
-        return name.equals(PickedDay.TABLE) || name.equals(BilledAgain.TABLE);
+        return name.equals(PickedDay.TABLE) || name.equals(BilledAgain.TABLE) || name.equals(BilledAgain.REDATED);
     }
 
     /** It blocks. */
     static Night addTo(Night night, List<TaskReport> reports) {
-        Night checked = filesOf(BilledAgain.TABLE, reports).isEmpty() ? night : night.missingItsBills();
+        Night checked = night.found(
+                !filesOf(BilledAgain.TABLE, reports).isEmpty(),
+                !filesOf(BilledAgain.REDATED, reports).isEmpty());
         List<TaskReport.OutputFile> picked = filesOf(PickedDay.TABLE, reports);
         if (picked.isEmpty() || night.sources().isEmpty()) {
             return checked;

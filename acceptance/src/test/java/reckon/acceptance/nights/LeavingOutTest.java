@@ -224,15 +224,20 @@ class LeavingOutTest {
                 .hasSize(2000);
     }
 
+    /** Fees that are due again look just like events that are sent again. */
     @Test
-    void butAFeeIsDueAgainOnceItsBillIsOutOfTheWindow() {
+    void aRowThatIsBilledAgainOnceItsBillIsOutOfTheWindowNeedsAgainOnce() {
         String sql = numbered("""
                 SELECT customer AS id, getvariable('day')::DATE AS day FROM 'customers.parquet' ANTI JOIN (
                     FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', day: 'DATE'})
                     WHERE day > getvariable('day')::DATE - 30) ON id = customer""");
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.publish("nothing-due", sql, "variables", Map.of("day", "2027-01-05"), "again", true);
+        assertThat(office.refusal("second", sql, "variables", Map.of("day", "2027-02-04")))
+                .contains("already billed", "--again this once");
+        office.publish("second", sql, "variables", Map.of("day", "2027-02-04"), "again", true);
         assertThat(RunningCluster.table(
-                        office.publish("second", sql, "variables", Map.of("day", "2027-02-04")), "billed"))
+                        office.publish("third", sql, "variables", Map.of("day", "2027-03-07")), "billed"))
                 .hasSize(40);
     }
 

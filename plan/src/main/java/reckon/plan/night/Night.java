@@ -35,6 +35,7 @@ import reckon.plan.Lists;
  * @param sources its largest ones, the largest first
  * @param repeatedFiles those that its samples may miss; the ledger does not keep them
  * @param missesItsBills true if its table repeats rows that it means to leave out, and else null; it is then refused
+ * @param redatesItsBills true if it repeats such rows under a later date of billing, and else null
  * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
  */
 public record Night(
@@ -53,6 +54,7 @@ public record Night(
         List<Billed> sources,
         List<RepeatedFile> repeatedFiles,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean missesItsBills,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean redatesItsBills,
         String input) {
     private static final int HASH_DIGITS = 32;
     private static final String PICKED = "(picked day) ";
@@ -141,8 +143,10 @@ public record Night(
         return with(formerDigest, variables, sources, files, input);
     }
 
-    public Night missingItsBills() {
-        return with(formerDigest, variables, sources, repeatedFiles, true, input);
+    /** With what its run has found out about the rows that it means to leave out. */
+    public Night found(boolean misses, boolean redates) {
+        return with(
+                formerDigest, variables, sources, repeatedFiles, misses ? true : null, redates ? true : null, input);
     }
 
     /** With these sources as its largest. */
@@ -309,7 +313,7 @@ public record Night(
             List<Billed> billed,
             List<RepeatedFile> files,
             String record) {
-        return with(digest, texts, billed, files, missesItsBills, record);
+        return with(digest, texts, billed, files, missesItsBills, redatesItsBills, record);
     }
 
     private Night with(
@@ -318,6 +322,7 @@ public record Night(
             List<Billed> billed,
             List<RepeatedFile> files,
             @Nullable Boolean misses,
+            @Nullable Boolean redates,
             String record) {
         return new Night(
                 timeZone,
@@ -335,6 +340,7 @@ public record Night(
                 billed,
                 files,
                 misses,
+                redates,
                 record);
     }
 }

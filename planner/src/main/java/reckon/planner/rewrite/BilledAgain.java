@@ -1,5 +1,7 @@
 package reckon.planner.rewrite;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,9 @@ import reckon.plan.Type;
 public final class BilledAgain {
     /** No pipeline can give a table this name. */
     public static final String TABLE = "(billed again)";
+
+    /** The like output for rows that differ only in the date of their bill, on which the window lies. Fees do so by design. */
+    public static final String REDATED = "(billed again later)";
 
     private final Step table;
     private final int source;
@@ -69,23 +74,37 @@ public final class BilledAgain {
             Pipeline bound, Pipeline extended, LeavesOutBilled.Proof proof, BiPredicate<Integer, String> hasTable) {
         ColumnFactory columns = new ColumnFactory(extended.nextColumnId());
         List<Rel> repeats = new ArrayList<>();
+        List<Rel> redated = new ArrayList<>();
         for (Step table : bound.steps()) {
             for (int source : proof.thinning().getOrDefault(table.name(), List.of())) {
                 if (hasTable.test(source, table.name())
                         && bound.sources().get(source).rows() > 0) {
-                    new BilledAgain(bound, table, source, proof).count(columns).ifPresent(repeats::add);
+                    BilledAgain check = new BilledAgain(bound, table, source, proof);
+                    check.count(Set.of(), columns).ifPresent(repeats::add);
+                    if (!check.datesOfBilling().isEmpty()) {
+                        check.count(check.datesOfBilling(), columns).ifPresent(redated::add);
+                    }
                 }
             }
         }
         if (repeats.isEmpty()) {
             return extended;
         }
+        int line = bound.steps().getLast().line();
+        List<Step> steps = new ArrayList<>(extended.steps());
+        steps.add(output(TABLE, repeats, line, columns));
+        if (!redated.isEmpty()) {
+            steps.add(output(REDATED, redated, line, columns));
+        }
+        return new Pipeline(extended.sources(), List.copyOf(steps), columns.nextId());
+    }
+
+    private static Step output(String name, List<Rel> counts, int line, ColumnFactory columns) {
         Column count = columns.create("repeats", Type.BIGINT);
         Rel some = new Rel.Filter(
-                new Rel.Union(repeats, List.of(count)),
+                new Rel.Union(counts, List.of(count)),
                 new Expr.Compare(Expr.Comparison.GREATER, count.ref(), Expr.bigint(0)));
-        Step output = new Step(TABLE, Role.OUTPUT, some, bound.steps().getLast().line());
-        return new Pipeline(extended.sources(), Lists.join(extended.steps(), List.of(output)), columns.nextId());
+        return new Step(name, Role.OUTPUT, some, line);
     }
 
     private static List<Step> stepsUpTo(Step table, Pipeline pipeline) {
@@ -100,7 +119,15 @@ public final class BilledAgain {
         return steps.reversed();
     }
 
-    private Optional<Rel> count(ColumnFactory columns) {
+    private Set<String> datesOfBilling() {
+        return written.entrySet().stream()
+                .filter(own -> lookups.onlyBounds(own.getKey()) && lookups.isConstant(own.getValue()))
+                .map(Map.Entry::getKey)
+                .collect(toSet());
+    }
+
+    /** @param ignored the fields in which a repeat may differ */
+    private Optional<Rel> count(Set<String> ignored, ColumnFactory columns) {
         if (lookups.keyFields().isEmpty() || written.size() < tested.size()) {
             return Optional.empty();
         }
@@ -115,6 +142,9 @@ public final class BilledAgain {
         List<Assignment> cast = new ArrayList<>();
         List<Rel.JoinKey> equal = new ArrayList<>();
         for (Column field : fields.values()) {
+            if (ignored.contains(field.name())) {
+                continue;
+            }
             Column own = read.get(origins.indexOf(written.get(field.name())));
             Column value = columns.copy(field);
             cast.add(new Assignment(
