@@ -1,6 +1,6 @@
 # Limits of the ledger and the warehouse, and why they stay
 
-Each has a test that is expected to fail. None of the rejected options was built.
+Each has a test that is expected to fail, unless it says otherwise. None of the rejected options was built.
 
 ## A committed run loses its files and its input
 
@@ -8,6 +8,27 @@ The rows then exist nowhere, so nothing can publish them. The numbers could be d
 drawn. Status shows them from the logbook's entry on, and later runs number meanwhile, so closing the gap would repeat a number, or change one that was shown.
 Withholding numbers until a run is visible, and holding all later runs until then, would allow it. That needs a series to move back, which no stored change can do,
 and a published run whose files are lost a moment later leaves the same gap. `LostStagingTest`.
+
+A run that has lost only its files cannot be made again by a later release with another plan format. It could be planned anew from its request, and
+checked against the record of its input. That was not built, and has no test: the runbook has every run end before an upgrade.
+
+## A commit of 0.3.0 or 0.4.0 whose outcome nothing shows
+
+Those releases logged the request to commit, judged it in opposite ways for some nights, and showed numbers before the warehouse had them. Take one log that ends with such a request,
+and a warehouse that is lost or has only a record which another run may have written. If it was committed, a client may hold its numbers, and freeing them repeats them. If it was refused,
+publishing it bills a night twice. The stored samples have both cases, `feb-01` and `apr-02`. Staged files do not tell, since a leader that dies at the refusal leaves them too. So the run fails and
+its numbers stay used, which is a gap. `UnknownVerdictTest`.
+
+## A poll without a ticket
+
+After a cancellation, the next poll of the cancelled submission and a new submission of the same job are the same bytes. The first must be told `Cancelled`, and the second must run.
+Reckon joins either to work that is still under way, and otherwise starts the key again. So a new submission can be told `Cancelled`, and a cancelled one can be published. Keeping
+the answer would only move the mistake, and refusing such polls would break programs that follow the manual. `PollWithoutTicketTest`.
+
+## A warehouse that refuses every coordinator
+
+Runs wait, the leadership goes round, and `status` says why. That was suspected of being a hang. It is meant: the run goes on by itself once the warehouse is mended, as
+`RefusedWritesTest` shows for one coordinator, and a deadline or `cancel` ends it meanwhile. Each new leader may redo a part of the run's work.
 
 ## A direct reader sees a run without its files for a moment
 

@@ -15,6 +15,7 @@ import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
+import reckon.plan.RunFate;
 import reckon.plan.RunProfile;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Store;
@@ -52,6 +53,18 @@ class KnownWarehouseLimitsTest {
         ExpectedToFail.because(
                 "a write that the store carries out late shows a manifest without files until the next audit",
                 () -> assertThat(warehouse.find("night")).isEmpty());
+    }
+
+    @Test
+    void onS3TheFilesOfALostLedgersOpenRunAreRemoved() throws IOException {
+        S3Store store = LocalS3.shared().store();
+        S3Layout layout = new S3Layout(LocalS3.shared().newBucket().resolve("warehouse"));
+        Warehouse warehouse = new S3Warehouse(store, layout);
+        Publication run = staged(new S3Staging(store, layout, RUN.runId(), root));
+        warehouse.collect(_ -> RunFate.ABANDONED);
+        ExpectedToFail.because(
+                "they look like those of a published run whose manifest is still being restored",
+                () -> assertThat(warehouse.missing(RUN.runId(), run.files())).isNotEmpty());
     }
 
     @Test

@@ -78,7 +78,7 @@ public final class Main {
             Thread.ofPlatform().name("codecs").daemon().start(Main::buildCodecs);
         }
         if (arguments.length > 0 && List.of("coordinator", "worker").contains(arguments[0])) {
-            System.setErr(Shown.asLog(System.err));
+            System.setErr(Shown.asLog(arguments[0].equals("worker") ? System.err : new NeverStuck(System.err)));
         }
         System.exit(execute(arguments));
     }

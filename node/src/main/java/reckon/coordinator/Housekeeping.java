@@ -5,6 +5,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.plan.RunFate;
 
 /** Deletes waste and audits the warehouse. Listing a store can take seconds, which no publication should wait for. */
 final class Housekeeping implements AutoCloseable {
@@ -17,12 +18,14 @@ final class Housekeeping implements AutoCloseable {
     private final ScheduledExecutorService thread = Threads.single("housekeeping");
     private final Services services;
     private final Custody custody;
+    private final FencedLedgers fenced;
     private long nextAuditNanos = System.nanoTime();
     private long nextLookNanos = System.nanoTime();
 
     Housekeeping(Services services, Custody custody) {
         this.services = services;
         this.custody = custody;
+        fenced = new FencedLedgers(services, custody);
     }
 
     void start(HangWatch hangs) {
@@ -67,8 +70,13 @@ final class Housekeeping implements AutoCloseable {
     /** For any thread. Blocks. */
     void collect() {
         if (custody.isInStep()) {
-            services.warehouse().collect(runId -> services.majority().read(view -> view.fateOf(runId)));
+            services.warehouse().collect(this::fateOf);
         }
+    }
+
+    private RunFate fateOf(String runId) {
+        RunFate fate = services.majority().read(view -> view.fateOf(runId));
+        return fate == RunFate.OPEN && fenced.haveLeft(runId) ? RunFate.ABANDONED : fate;
     }
 
     @Override

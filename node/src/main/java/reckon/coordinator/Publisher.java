@@ -61,6 +61,7 @@ final class Publisher implements AutoCloseable {
     private final Map<String, Long> visibleAtMillis = new ConcurrentHashMap<>();
     private final Map<String, Long> askedAtNanos = new ConcurrentHashMap<>();
     private final Confirmations confirmations = new Confirmations(System::nanoTime);
+    private final HandOverClock handOver = new HandOverClock(HAND_OVER_AFTER, System::nanoTime);
     private final MissingRuns missingRuns;
     private final Custody custody;
     private final long term;
@@ -68,7 +69,6 @@ final class Publisher implements AutoCloseable {
     private volatile @Nullable LostFiles lostFiles;
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
-    private volatile long lastSuccessNanos = System.nanoTime();
     private long nextLookNanos = System.nanoTime();
 
     Publisher(Services services, long term) {
@@ -302,7 +302,7 @@ final class Publisher implements AutoCloseable {
     /** Blocks for as long as a read of the warehouse takes, but not past the end of this term. */
     <T> T reading(Supplier<T> read) {
         AtomicReference<T> result = new AtomicReference<>();
-        withinTerm(LONGEST_READ, () -> result.set(read.get()));
+        withinTerm(LONGEST_READ, () -> handOver.reading(() -> result.set(read.get())));
         return Objects.requireNonNull(result.get());
     }
 
@@ -410,7 +410,7 @@ final class Publisher implements AutoCloseable {
                 custody.requireWritable();
             }
             trouble = null;
-            lastSuccessNanos = System.nanoTime();
+            handOver.reset();
         }
     }
 
@@ -470,8 +470,8 @@ final class Publisher implements AutoCloseable {
         }
         trouble = "the warehouse fails: " + failure.getMessage();
         changes.signal();
-        if (System.nanoTime() - lastSuccessNanos > HAND_OVER_AFTER.toNanos()) {
-            lastSuccessNanos = System.nanoTime();
+        if (handOver.isDue()) {
+            handOver.reset();
             var _ = majority.ledger().handOver();
         }
     }

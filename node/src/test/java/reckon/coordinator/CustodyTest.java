@@ -199,6 +199,27 @@ class CustodyTest {
     }
 
     @Test
+    void stagedFilesOfALostLedgersOpenRunAreRemovedAndThoseOfItsSuccessorAreNot() throws Exception {
+        Path staging = root.resolve("warehouse.staging");
+        try (Keeper lost = founding("lost");
+                Housekeeping stale = new Housekeeping(lost.services, lost.custody)) {
+            lost.bill("monday");
+            Path open = Files.createDirectories(staging.resolve(lost.admit("open")));
+            Path strangers = Files.createDirectories(staging.resolve("0badcafe-7-open"));
+            try (Keeper rebuilt = founding("rebuilt");
+                    Housekeeping housekeeping = new Housekeeping(rebuilt.services, rebuilt.custody)) {
+                rebuilt.custody.recover(false);
+                Path own = Files.createDirectories(staging.resolve(rebuilt.admit("own")));
+                stale.collect();
+                housekeeping.collect();
+                assertThat(open).doesNotExist();
+                assertThat(own).exists();
+                assertThat(strangers).exists();
+            }
+        }
+    }
+
+    @Test
     void deposedLeaderCannotMakeItsSuccessorsRunVoid() throws Exception {
         Keeper deposed = founding("ledger");
         assertThat(deposed.problem()).isEmpty();

@@ -6,6 +6,8 @@ public enum RunFate {
     OPEN,
     /** None of its files will ever be published. */
     FAILED,
+    /** A ledger that a recovery has fenced out admitted it, and this one has not learnt it. That one may have published it. */
+    ABANDONED,
     /** It is visible, so the files that it does not name are waste. */
     PUBLISHED
 }

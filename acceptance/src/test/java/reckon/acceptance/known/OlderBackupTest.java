@@ -3,9 +3,7 @@ package reckon.acceptance.known;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -14,7 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
 
-/** What is left wrong when the ledger is older than it was, or gone. */
+/** What is left wrong when ledger and warehouse are both older than they were. */
 @Execution(ExecutionMode.CONCURRENT)
 class OlderBackupTest {
     private static final String INVOICES = """
@@ -31,21 +29,6 @@ class OlderBackupTest {
                         .expect(0)
                         .json(),
                 "invoices");
-    }
-
-    /** The files are made up, since a run cannot be caught at its first file without a debugger. */
-    @Test
-    void theStagedFilesOfALostLedgersOpenRunAreRemoved() throws Exception {
-        try (var cluster = new RunningCluster(folder, "--workers", 1)) {
-            Path table = Files.createDirectories(cluster.dir().resolve("warehouse.staging/0badcafe-7-open/invoices"));
-            Path staged = Files.writeString(table.resolve("part-0.parquet"), "half a file");
-
-            assertThat(bill(cluster, 1)).hasSize(3);
-            Thread.sleep(Duration.ofSeconds(5));
-            ExpectedToFail.because(
-                    "a run that the ledger never knew counts as open",
-                    () -> assertThat(staged).doesNotExist());
-        }
     }
 
     /** Nothing that Reckon can read knows of the nights since. */

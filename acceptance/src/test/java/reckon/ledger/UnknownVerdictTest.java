@@ -1,0 +1,83 @@
+package reckon.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.util.SizeInBytes;
+import org.junit.jupiter.api.Test;
+import reckon.acceptance.known.ExpectedToFail;
+
+/** The stored log of release 0.4.0, as if its leader had died at the commit of a night, and the warehouse were lost. */
+class UnknownVerdictTest {
+    private static final Path SAMPLE = Path.of("../ledger/src/test/resources/release-0.4.0");
+    private static final int HEADER_BYTES = 17;
+
+    @Test
+    void aCommitWhoseOutcomeNothingShowsLeavesNoGapAtTheUpgrade() throws IOException {
+        Replica replica = new Replica();
+        String last = "";
+        LedgerView upgraded = null;
+        for (LogEntryProto entry : entries()) {
+            ByteBuffer bytes = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
+            replica.apply(entry.getIndex(), entry.getTerm(), bytes);
+            FormerCommand command = commandOf(entry);
+            last = command instanceof FormerCommand.Admit admit ? admit.key() : last;
+            if (last.equals("apr-02") && command instanceof FormerCommand.Publish) {
+                upgraded = upgrade(replica);
+                break;
+            }
+        }
+        assertThat(upgraded).isNotNull();
+        assertThat(upgraded.run("apr-02").orElseThrow().result().error()).contains("are given to no run");
+        long end = upgraded.series().getOrDefault("INV", 0L);
+        long used = upgraded.runs().stream()
+                .flatMap(run -> Stream.ofNullable(run.result().drawn().get("INV")))
+                .mapToLong(numbers -> numbers.last())
+                .max()
+                .orElseThrow();
+        ExpectedToFail.because(
+                "the run fails, and its numbers stay used, since a client may have seen them",
+                () -> assertThat(end).isEqualTo(used));
+    }
+
+    private static LedgerView upgrade(Replica replica) {
+        Proposal baseline = replica.formerLog().orElseThrow().baseline(1, (_, _, _) -> Witness.Trace.UNKNOWN);
+        baseline.entries(1).forEach(entry -> replica.apply(0, 1, ByteBuffer.wrap(entry)));
+        return replica.view();
+    }
+
+    private static FormerCommand commandOf(LogEntryProto entry) {
+        return Replica.FORMAT.unpack(
+                entry.getStateMachineLogEntry()
+                        .getLogData()
+                        .substring(HEADER_BYTES)
+                        .toByteArray(),
+                FormerCommand.class,
+                "It");
+    }
+
+    private static List<LogEntryProto> entries() throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        try (var segments = Files.newDirectoryStream(SAMPLE, "log_*")) {
+            Path segment = segments.iterator().next();
+            LogSegment.readSegmentFile(
+                    segment.toFile(),
+                    LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+                    SizeInBytes.valueOf("2MB"),
+                    CorruptionPolicy.EXCEPTION,
+                    null,
+                    entries::add);
+        }
+        return entries.stream().filter(LogEntryProto::hasStateMachineLogEntry).toList();
+    }
+}
