@@ -16,7 +16,7 @@ On S3 an ETag stands in for the unread columns: see [objects in parts](bug-chang
 
 ## What cannot be fixed
 
-- **A flipped bit in a page without a checksum.** `v500` with one bit flipped is `v501`, and the file is then byte for byte what a writer makes of that value. The same holds for zstd without a checksum.
+- **A flipped bit in a page without a checksum.** `v500` with one bit flipped is `v501`, and the file is then byte for byte what a writer makes of that value. So is a zstd CSV without one: pyarrow packs `S1,500` and `S1,501` into 22 bytes that differ in one bit.
   Bounds in the footer would show only a value that leaves them. Footers have [their own entry](bug-damaged-footer.md).
 - **A stale copy while the corrected one's machine is down.** The machines that answer show the same whether the silent one has an equal copy or a corrected one. In the first case the night must be billed, since
   losing a machine may cost only time. A listed size shows a correction that changes the size, and [an earlier refusal](bug-stale-copy-after-a-refusal.md) shows any.
