@@ -94,9 +94,15 @@ final class Recovery {
         exclude(member, Reason.DISK_FULL, "its disk is full");
     }
 
-    void unheard(Attempt attempt, Report.Unheard unheard) {
+    void unheard(Report.Unheard unheard) {
+        Attempt attempt = run.attempts.get(unheard.attempt());
         Member source = run.members.alive(unheard.source());
-        if (source == null || run.exclusions.isUnreachable(source)) {
+        if (attempt == null || source == null || run.exclusions.isUnreachable(source)) {
+            return;
+        }
+        if (!attempt.isLive()) {
+            // An attempt names all silent sources at once, and the first has moved it.
+            links.remember(end(attempt.member), end(source));
             return;
         }
         Task task = attempt.task;

@@ -118,7 +118,7 @@ final class RunDriver {
             case Report.Storing storing -> ifLive(storing.attempt(), attempt -> storing(attempt, storing));
             case Report.Failed failed -> ifLive(failed.attempt(), attempt -> recovery.failed(attempt, failed));
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
-            case Report.Unheard unheard -> ifLive(unheard.attempt(), attempt -> recovery.unheard(attempt, unheard));
+            case Report.Unheard unheard -> recovery.unheard(unheard);
         }
     }
 

@@ -22,6 +22,15 @@ class ExclusionTest {
         return new Scenario(cluster, plan.build(), 1);
     }
 
+    private static Scenario shuffles() {
+        var plan = new PlanBuilder();
+        int stage = plan.stage(64, 0.1);
+        for (int hop = 0; hop < 3; hop++) {
+            stage = plan.stage(64, 0.5, plan.hash(stage, 64, 100_000_000));
+        }
+        return new Scenario(ClusterModel.of(64, 1, 1).withProcessors(1, MEASURED), plan.build(), 1);
+    }
+
     /** Runs the night, and returns the addresses of the workers that were avoided without having been lost. */
     static Set<String> excluded(Scenario night) {
         Set<String> avoided = new TreeSet<>();
@@ -54,6 +63,14 @@ class ExclusionTest {
     void workersThatCompeteForACoreKeepTheirPlace() {
         assertThat(excluded(broadcasts(ClusterModel.of(32, 4, 1).withProcessors(1, MEASURED))))
                 .isEmpty();
+    }
+
+    @Test
+    void aReaderThatMissesSeveralSourcesIsExcludedInsteadOfTheFirst() {
+        Scenario night = shuffles();
+        night.share(6).forEach(other -> night.faults.cutOneWay(other, night.machine(63), Faults.FOR_GOOD));
+        assertThat(excluded(night)).containsExactly(night.worker(63).address);
+        assertThat(night.run.failures).isEmpty();
     }
 
     @Test

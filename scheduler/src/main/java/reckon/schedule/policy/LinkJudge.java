@@ -50,15 +50,19 @@ public final class LinkJudge {
         if (ends > MOST_ENDS_OF_CUTS && complaint.times() < COMPLAINTS_WHEN_SLOW) {
             return Verdict.WAIT;
         }
-        Set<String> missed = unheard.computeIfAbsent(reader.address(), _ -> new HashSet<>());
-        missed.add(source.machine());
+        remember(reader, source);
         // A worker whose links are still bad after its exclusion must not get a sound one excluded.
-        if (missed.size() > 1 || reader.exclusions() > source.exclusions()) {
+        if (unheard.getOrDefault(reader.address(), Set.of()).size() > 1 || reader.exclusions() > source.exclusions()) {
             return Verdict.EXCLUDE_READER;
         }
         return source.exclusions() > reader.exclusions() || isConfirmed(complaint, now)
                 ? Verdict.EXCLUDE_SOURCE
                 : Verdict.MOVE;
+    }
+
+    /** Takes a complaint that needs no verdict as evidence for the reader's next. */
+    public void remember(End reader, End source) {
+        unheard.computeIfAbsent(reader.address(), _ -> new HashSet<>()).add(source.machine());
     }
 
     /** Returns how many machines were named lately. */
