@@ -1,6 +1,7 @@
 package reckon.schedule;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Estimate;
@@ -40,6 +41,10 @@ final class Balancer {
         int copies = (int) run.live.stream()
                 .filter(attempt -> attempt.copy && attempt.task.live.size() > 1)
                 .count();
+        // Copies that hang beside their first attempts must not use up the room of those that would end the wait.
+        int copiesElsewhere = (int) run.live.stream()
+                .filter(attempt -> attempt.copy && !isOnOneMachine(attempt.task))
+                .count();
         for (Attempt attempt : List.copyOf(run.live)) {
             if (!attempt.isLive() || attempt.blocked) {
                 continue;
@@ -48,9 +53,21 @@ final class Balancer {
                 move(attempt);
             } else if (attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
+                String machine = attempt.member.info.machine();
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
-                        && speculation.hasRoom(live.getLast(), copies)) {
-                    copies += copy(attempt) ? 1 : 0;
+                        && speculation.hasRoom(live.getLast(), copies)
+                        && copy(attempt, placement.idleFor(attempt.task))) {
+                    copies++;
+                } else if (Speculation.seemsToHang(live, attempt.task.attempts)
+                        && isOnOneMachine(attempt.task)
+                        && speculation.hasRoom(live.getLast(), copiesElsewhere)
+                        && copy(
+                                attempt,
+                                placement.idleFor(
+                                        attempt.task,
+                                        other -> !other.info.machine().equals(machine)))) {
+                    copies++;
+                    copiesElsewhere++;
                 }
             }
         }
@@ -74,8 +91,13 @@ final class Balancer {
         }
     }
 
-    private boolean copy(Attempt attempt) {
-        Member idle = placement.idleFor(attempt.task);
+    private static boolean isOnOneMachine(Task task) {
+        String machine = task.live.getFirst().member.info.machine();
+        return task.live.stream()
+                .allMatch(attempt -> attempt.member.info.machine().equals(machine));
+    }
+
+    private boolean copy(Attempt attempt, @Nullable Member idle) {
         if (idle != null) {
             run.note(attempt.task + " is late on worker " + attempt.member.info.id() + ", and is copied");
             placement.assign(attempt.task, idle);

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
@@ -121,11 +122,16 @@ final class Placement {
     /** The fastest idle worker that can run the task, is not known to be slow, and is not running it already. */
     @Nullable
     Member idleFor(Task task) {
+        return idleFor(task, member -> !member.speed.isSlow());
+    }
+
+    @Nullable
+    Member idleFor(Task task, Predicate<Member> isWelcome) {
         Stream<Member> candidates = task.machines == null
                 ? run.members.idle().stream()
                 : task.machines.stream().flatMap(machine -> run.members.onMachine(machine).stream());
         return candidates
-                .filter(member -> member.takesOrders() && member.hasFreeSlot() && !member.speed.isSlow())
+                .filter(member -> member.takesOrders() && member.hasFreeSlot() && isWelcome.test(member))
                 .filter(member -> suits(task, member))
                 .filter(member -> task.live.stream().noneMatch(attempt -> attempt.member.equals(member)))
                 .limit(task.machines == null ? 1 : Long.MAX_VALUE)

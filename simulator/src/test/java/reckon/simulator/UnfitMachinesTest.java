@@ -37,6 +37,29 @@ class UnfitMachinesTest {
         assertThat(night.timeline()).anyMatch(attempt -> attempt.note().contains("is missing"));
     }
 
+    /** The first copy goes to another worker of the same machine, or to nobody, since the other is known to be slow. */
+    @ParameterizedTest
+    @CsvSource({"4, 1, 0", "4, 1, 1", "1, 8, 0", "1, 8, 1"})
+    void aMachineOnWhichTasksHangLeavesThemToTheOther(int workers, double otherSlowness, int hung) {
+        var plan = new PlanBuilder();
+        int first = plan.stage(1, 1, plan.hash(plan.stage(16, 2), 1, 1_000_000));
+        plan.stage(1, 1, plan.hash(first, 1, 1_000_000));
+        Scenario night = new Scenario(ClusterModel.of(2, workers, 1), plan.build(), 5)
+                .whenFinished(0, 16, (s, _) -> s.faults.slowDown(s.machine(hung), 1e9, Faults.FOR_GOOD));
+        night.faults.slowDown(night.machine(1 - hung), otherSlowness, Faults.FOR_GOOD);
+        assertThat(night.run().seconds()).isLessThan(400);
+    }
+
+    @Test
+    void aTaskThatIsLongEverywhereEndsAndLeavesWorkersFree() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 1);
+        Scenario night = new Scenario(ClusterModel.of(4, 4, 1), plan.build(), 1);
+        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, 1_000, Faults.FOR_GOOD));
+        assertThat(night.run().run.failures).isEmpty();
+        assertThat(night.figures().attempts()).isLessThanOrEqualTo(3);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1", "3, 2", "40, 1"})
     void inputThatNoMachineHasFailsTheRunSoonAndByName(int machines, int workers) {

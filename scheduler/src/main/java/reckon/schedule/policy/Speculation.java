@@ -21,13 +21,15 @@ public record Speculation(int workers, boolean crowded, long stallMillis) {
 
     private static final int MOST_ATTEMPTS = 8;
 
+    private static final long HANG_MILLIS = 60_000;
+
     /** Whether a task that has had so many attempts can have one more for speed alone. It needs the last for failures. */
     public static boolean canSpare(int attempts) {
         return attempts < MOST_ATTEMPTS;
     }
 
     /**
-     * A task gets one copy, since one that is late twice is more likely long than unlucky. Only uploads hang by chance.
+     * For speed a task gets one copy, since one that is late twice is more likely long than unlucky. Only uploads hang by chance.
      *
      * @param live the task's attempts that are under way
      * @param attempts how many it has had
@@ -36,6 +38,14 @@ public record Speculation(int workers, boolean crowded, long stallMillis) {
         return canSpare(attempts)
                 && (live.size() == 1 || live.stream().allMatch(attempt -> attempt.phase() == Phase.STORING))
                 && live.stream().allMatch(attempt -> wouldLose(attempt, idleSlowness));
+    }
+
+    /**
+     * Whether a task is so late that it must be tried on a second machine, however slow that is. The workers of one machine
+     * share its disks and mounts, so they hang together.
+     */
+    public static boolean seemsToHang(List<Estimate> live, int attempts) {
+        return canSpare(attempts) && live.stream().allMatch(attempt -> attempt.overdueMillis() > HANG_MILLIS);
     }
 
     private boolean wouldLose(Estimate attempt, double idleSlowness) {
