@@ -41,6 +41,10 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
     private static final Set<String> PICK_A_ROW = Set.of(
             "first", "last", "any_value", "arbitrary", "arg_max", "argmax", "max_by", "arg_min", "argmin", "min_by");
 
+    KeyedQuery {
+        rel = FrameTrees.withDestroyedFirst(rel);
+    }
+
     static boolean suits(Rel rel) {
         return switch (rel) {
             case Rel.Aggregate r ->

@@ -79,13 +79,15 @@ class LargeGroupsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             max(depot, 2)  | 24 |
-            entropy(depot) | 40 | PARTITION BY id % 1000 = 0
+            entropy(depot) | 10 | PARTITION BY id % 1000 = 0
+            sum(sqrt(id))  |  7 |
             """)
     void framesWhoseStatesDoNotFitFailTheTaskAndNotTheWorker(String call, int calls, String partitions) {
         String columns = IntStream.range(0, calls)
                 .mapToObj(i -> call + " OVER (w ROWS BETWEEN " + i + " PRECEDING AND 1 FOLLOWING) AS v" + i)
                 .collect(Collectors.joining(", "));
-        String sql = "CREATE TABLE r AS SELECT " + columns + " FROM 't/*.parquet' WINDOW w AS ("
+        String sql = "CREATE TABLE r AS SELECT " + columns
+                + ", entropy(depot) OVER w AS last FROM 't/*.parquet' WINDOW w AS ("
                 + Objects.requireNonNullElse(partitions, "") + " ORDER BY id)";
         assertThatThrownBy(() -> engine.run(sql, InProcess.OPTIONS.asNaive().withRowsPerTask(10_000_000)))
                 .hasMessageContaining("Out of Memory");
