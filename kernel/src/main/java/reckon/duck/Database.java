@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
@@ -30,10 +32,13 @@ public final class Database implements Queries, AutoCloseable {
     /** Guarded by this, so that a connection is never interrupted once it is free. */
     private final List<Query> open = new ArrayList<>();
 
-    private Database(long handle) {
+    private final @Nullable SpilledBlocks spilled;
+
+    private Database(long handle, @Nullable Path spill) {
         this.handle = handle;
         this.typeConnection = connect();
         this.types = new LogicalTypes(typeConnection);
+        this.spilled = spill == null ? null : SpilledBlocks.watching(spill);
     }
 
     public static Database open(Databases.Settings settings) {
@@ -41,7 +46,7 @@ public final class Database implements Queries, AutoCloseable {
             throw new IllegalArgumentException("Inputs are read on the calling thread, so there can be no other");
         }
         try (Arena arena = Arena.ofConfined()) {
-            Database database = new Database(start(settings, arena));
+            Database database = new Database(start(settings, arena), settings.spill());
             try {
                 InputFunction.register(database.typeConnection, database.types, arena);
                 StatisticFunctions.register(database.typeConnection, database.types, arena);
@@ -137,6 +142,12 @@ public final class Database implements Queries, AutoCloseable {
         left.forEach(Query::close);
     }
 
+    void requireSoundSpills() {
+        if (spilled != null) {
+            spilled.requireSound();
+        }
+    }
+
     LogicalTypes types() {
         return types;
     }
@@ -148,6 +159,9 @@ public final class Database implements Queries, AutoCloseable {
 
     @Override
     public void close() {
+        if (spilled != null) {
+            spilled.close();
+        }
         closeQueries();
         types.close();
         try (Arena arena = Arena.ofConfined()) {

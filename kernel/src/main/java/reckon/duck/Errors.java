@@ -11,6 +11,11 @@ final class Errors {
         return of(message == 0 ? "Unknown Error" : Api.MEMORY.getString(message));
     }
 
+    static ReckonException damagedSpill() {
+        return new ReckonException(
+                Kind.TRANSIENT, "Rows that were spilled to this worker's disk came back damaged. Check that disk.");
+    }
+
     static ReckonException of(String message) {
         // What follows is an excerpt of generated SQL, which tells the pipeline's author nothing.
         int excerpt = message.indexOf("\n\nLINE ");
@@ -20,8 +25,7 @@ final class Errors {
             return new ReckonException(kind, cause.lines().findFirst().orElseThrow());
         }
         if (cause.startsWith("Invalid Input Error: Computed AES tag differs")) {
-            return new ReckonException(
-                    Kind.TRANSIENT, "Rows that were spilled to this worker's disk came back damaged. Check that disk.");
+            return damagedSpill();
         }
         if (cause.startsWith("IO Error")) {
             return new ReckonException(ReckonException.kindOfIoError(cause), cause);

@@ -100,6 +100,7 @@ public final class Query implements BatchStream {
 
     private void throwIfFailed() {
         inputs.rethrow();
+        database.requireSoundSpills();
         long message = Api.RESULT_ERROR.call(result.address());
         if (message != 0) {
             throw Errors.at(message);
@@ -108,6 +109,7 @@ public final class Query implements BatchStream {
 
     private Batch read(long chunk) {
         try {
+            database.requireSoundSpills();
             int rows = (int) Api.DATA_CHUNK_GET_SIZE.call(chunk);
             List<Vector> vectors = new ArrayList<>(types.size());
             for (Type type : types) {
