@@ -11,8 +11,7 @@ Samples are taken in the scan, so they cannot show what a filter after a dedup p
 That is why the settlement still runs day by day over one folder. A run is also compared with one whose key it continues and whose table it writes, until its series is given `--again`.
 
 The first form asked that all sources be the same. In 3 of 70 random weeks, yesterday's files then passed under a printed date, with new rates or one more column.
-Unchanged events that are dated the other run's day now suffice. That did not mend those three weeks (seeds 8052, 8056 and 8063), whose CSV files
-seem to give the day as text. Without a time, such events look like contracts beside tonight's readings, and that case is open.
+Unchanged events that are dated the other run's day now suffice. [CSV needed more](bug-printed-date-bills-twice.md).
 
 **What lost.** To compare all series, or all runs over one folder: a trial beside the live book, or statements beside invoices, read the same files every night, and
 the testers' own controls do so. To refuse whatever the plan: the second night of the settlement over a growing folder would have been refused.
@@ -21,3 +20,19 @@ the testers' own controls do so. To refuse whatever the plan: the second night o
 The fault tests billed one input under many labels, so their pipelines now test their rows with the night's name.
 
 **Test.** `LabelsTest`, `DoubtsTest.anotherSeriesUnderAKeyThatContinuesTheNightsNeedsAgainOnce`, `WeeksTest`.
+
+## Bounds
+
+**Found by** the known issues of 0.6.0, and an independent tester (a model).
+
+**How it showed.** A later `until` in a filter after a dedup or a join billed the same rows again. So did another label beside an edit such as `HAVING sum(amount) > 0`.
+
+**Fix.** Where one bound moves alone, the rows of one night are among the other's, so no sample is needed. `FilterConstants` hashes lower bounds, upper bounds and the rest apart.
+A lower bound still counts if the input has grown, since a watermark over a growing folder bills only what is new. The old hashes keep their recipes, for comparison with nights of 0.6.0.
+
+**What is left.** A bound inside a function, `<>`, a window that moves at both ends and overlaps, and an edit that adds any other constant to an unsampled filter. A sample of the rows that reach the
+numbering would show those. It would change the plan of every pipeline, and was not built.
+
+**Cost.** A night has one more field, so the coordinators' release number rises. Fees for all contracts that began by `month` need `--again` once, as other fixed fees do.
+
+**Test.** `LabelsTest.aBoundThatMovesAloneMakesNoOtherNightWhereNoSampleShowsIt`.

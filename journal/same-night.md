@@ -102,15 +102,18 @@ In each row, the two inputs give Reckon the same bytes, SQL, variables and histo
 | Sums by customer that 0.2.0 published, then other sums from new files | The night was corrected | It is the next night | Refuses once, unless the old key names another night |
 | `(id, day, amount)`, then with the date `day` and `amount` new, and no variable | `day` is that of the export | These are the next day's readings | Passes |
 | A pipeline's first night; then a largest source with all ids new, beside an unchanged one that is not dated that day | These are rates under new row ids | These are new events, beside the customers | Passes |
+| Under another printed date, a source of one row a key with new values, beside a smaller or about equal one that is unchanged and has no time | These are new rates beside yesterday's events | These are tonight's readings beside the contracts | Passes |
+| The same ids with new values and no time, under another printed date | It is yesterday's correction | These are tonight's readings | Passes |
+| The same events under `by=a` and `by=b`, after one night was billed for both with `--again` | It is a second operator's slip | These are two charges on every night | Passes |
 | The same files and table under another series and an unrelated key | The series was renamed | It is a second book, such as the live one after a trial | Passes |
 | An anti join on `(id, at)`, then the same ids with `at` new | `at` is the time of the export | An id is billed for each of its times | Passes |
 | A key of 0.2.0, repeated with `--time-zone Asia/Tokyo` | That run had this zone | It had another, which it did not store | Returns what was published |
 
-The four that pass could be refused once, too. But in each the second reading is the ordinary use: the first is any table of daily usage, the second is the second night of every pipeline
-with a table of customers, the third is any second pipeline, and the fourth is what the SQL asks for. An independent tester (a model) checked the pairs of 0.5.0; the last five rows narrow those, and are new.
+Those that pass could be refused once, too. But in each the second reading is the ordinary use, or what the SQL or an earlier `--again` asks for.
+An independent tester (a model) checked the pairs of 0.5.0; the last eight rows narrow those, and nobody else has checked them.
 
-Three cases are open without such a proof. A variable in a filter after a dedup or a join may pass the same rows, and it would take a sample of the rows that reach the numbering to see that.
-Under another date that is only printed, a stale file passes for one that is due every night, and a corrected night for readings; neither was tried as a doubt.
+Two cases are open without such a proof. A variable in an equality, a function or a window after a dedup or a join may pass the same rows, and it would take a sample of the rows that
+reach the numbering to see that; [a bound that moves alone](bug-label-bills-twice.md#bounds) is decided from the plan.
 A correction that swaps one row of a large night for another keeps its count of rows, and its samples miss it.
 
 Nor can a sample of fixed size show that no single row of a night repeats. Only a pipeline's anti join can.

@@ -11,8 +11,8 @@ import reckon.example.NightWriter;
 import reckon.example.Settlement;
 
 /**
- * What clients run. Each that reads the shared input publishes a value that tells its night from any other. It also tests
- * its rows with that value, since under a mere label the same input would be one night.
+ * What clients run. Each that reads the shared input publishes a value that tells its night from any other. Under a mere
+ * label the same input would be one night, so billing, draws and receipts also test their rows with that value.
  */
 enum Pipeline {
     BILLING("SELECT series, no FROM published.invoices"),
