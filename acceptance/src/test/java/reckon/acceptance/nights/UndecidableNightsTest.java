@@ -164,6 +164,33 @@ class UndecidableNightsTest {
                 office.submit("tuesday-b", sql, "replaces", office.key("tuesday")));
     }
 
+    @Test
+    void aCorrectionSaysThatItTakesOutARowThoughRecordsRepeatAndHaveIdsOfTheirOwn() {
+        String sql = numbered("SELECT DISTINCT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)");
+        String records = "SELECT range // 2 AS id, uuid() AS message FROM range(%d, %d)";
+        office.write("events/a.parquet", records.formatted(0, 120));
+        office.publish("monday", sql);
+        office.write("events/a.parquet", records.formatted(118, 240));
+        office.publish("tuesday", sql);
+        office.write("events/a.parquet", records.formatted(0, 118));
+        JsonNode correction = office.submit("monday-b", sql, "replaces", office.key("monday"));
+        ExpectedToFail.because(
+                "only the column with the most values is kept as the id",
+                () -> assertThat(correction.path("error").asString("")).contains(office.key("tuesday")));
+    }
+
+    @Test
+    void oneSecondBillUnderTwoLabelsLetsNoLaterNightThroughUnderThem() {
+        String sql = BILLING.replace("AS amount", "AS amount, getvariable('by') AS operator");
+        office.deliver(0);
+        office.publish("monday", sql, "variables", Map.of("by", "ann"));
+        office.publish("copy", sql, "variables", Map.of("by", "bob"), "again", true);
+        office.deliver(2000);
+        office.publish("first", sql, "variables", Map.of("by", "ann"));
+        isBilledAgain(
+                "they pass for two charges on every night", office.submit("second", sql, "variables", Map.of("by", "bob")));
+    }
+
     private static void isBilledAgain(String bug, JsonNode run) {
         assertThat(run.path("state").asString("").equals("published")
                         || run.path("error").asString("").contains("already billed"))
