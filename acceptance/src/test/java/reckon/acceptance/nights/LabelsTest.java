@@ -174,6 +174,26 @@ class LabelsTest {
         }
     }
 
+    @Test
+    void soDoesAQuietNightThatIsSmallerThanTheCustomers() {
+        String sql = LABELLED.replace("events/*", "usage");
+        String usage = "SELECT range %% 2 AS customer, range + 0.%d AS weight FROM range(%d)";
+        office.write("usage.parquet", usage.formatted(1, 2000));
+        office.publish("busy", sql, set("2027-01-04", ""));
+        office.write("usage.parquet", usage.formatted(2, 17));
+        office.publish("quiet", sql, set("2027-01-05", ""));
+    }
+
+    @Test
+    void yesterdaysResendIsKnownByItsNewTimeOfExport() {
+        String sql = numbered("SELECT id, amount, getvariable('day') AS day FROM 'orders.parquet'");
+        String orders = "SELECT range AS id, range * 1.5 AS amount, TIMESTAMP '2027-01-04 2%d:00' AS exported FROM range(99)";
+        office.write("orders.parquet", orders.formatted(1));
+        office.publish("first", sql, set("2027-01-04", ""));
+        office.write("orders.parquet", orders.formatted(2));
+        office.assertBilled(sql, set("2027-01-05", ""));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 200})
     void aStaleFileIsRefusedUnderAnotherDateUntilItIsSaidToBeDue(int depots) throws IOException {
