@@ -60,7 +60,13 @@ class KnownFormerNightsTest {
                 new AdmittedPlan(request, stages, null, List.of(), new TreeMap<>()),
                 folder.toString());
         Night night = Json.TEXT.convertValue(
-                Map.of("mayOverlap", false, "variables", Map.of(), "sources", List.of(Map.of("source", 0, "merged", List.of()))),
+                Map.of(
+                        "mayOverlap",
+                        false,
+                        "variables",
+                        Map.of(),
+                        "sources",
+                        List.of(Map.of("source", 0, "merged", List.of()))),
                 Night.class);
         return new FormerTables(active, night, List.of(), 100).among(List.of(run("old", Duration.ZERO)), List.of());
     }
@@ -68,7 +74,18 @@ class KnownFormerNightsTest {
     private static Run run(String key, Duration admitted) {
         Run.Result result = new Run.Result(new TreeMap<>(), "", "");
         return new Run(
-                key, key, key, true, admitted.toMillis(), 0, Run.State.PUBLISHED, 0, 0, result, RunProfile.UNRECORDED, Retention.KEPT);
+                key,
+                key,
+                key,
+                true,
+                admitted.toMillis(),
+                0,
+                Run.State.PUBLISHED,
+                0,
+                0,
+                result,
+                RunProfile.UNRECORDED,
+                Retention.KEPT);
     }
 
     private Likeness likenessOfTablesOf(long bytes) {
@@ -79,8 +96,9 @@ class KnownFormerNightsTest {
 
     private List<OutputFile> lines(int day, long bytes) {
         String file = folder.resolve(day + ".parquet").toString();
-        RunningCluster.rows("COPY (SELECT range AS id, TIMESTAMP '2027-01-0%d' + to_seconds(range) AS seen FROM range(100)) TO %s"
-                .formatted(day, Sql.literal(file)));
+        RunningCluster.rows(
+                "COPY (SELECT range AS id, TIMESTAMP '2027-01-0%d' + to_seconds(range) AS seen FROM range(100)) TO %s"
+                        .formatted(day, Sql.literal(file)));
         return List.of(new OutputFile("lines", file, 100, bytes));
     }
 }

@@ -187,7 +187,8 @@ class LabelsTest {
     @Test
     void yesterdaysResendIsKnownByItsNewTimeOfExport() {
         String sql = numbered("SELECT id, amount, getvariable('day') AS day FROM 'orders.parquet'");
-        String orders = "SELECT range AS id, range * 1.5 AS amount, TIMESTAMP '2027-01-04 2%d:00' AS exported FROM range(99)";
+        String orders =
+                "SELECT range AS id, range * 1.5 AS amount, TIMESTAMP '2027-01-04 2%d:00' AS exported FROM range(99)";
         office.write("orders.parquet", orders.formatted(1));
         office.publish("first", sql, set("2027-01-04", ""));
         office.write("orders.parquet", orders.formatted(2));

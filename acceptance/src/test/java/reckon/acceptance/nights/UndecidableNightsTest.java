@@ -188,7 +188,8 @@ class UndecidableNightsTest {
         office.deliver(2000);
         office.publish("first", sql, "variables", Map.of("by", "ann"));
         isBilledAgain(
-                "they pass for two charges on every night", office.submit("second", sql, "variables", Map.of("by", "bob")));
+                "they pass for two charges on every night",
+                office.submit("second", sql, "variables", Map.of("by", "bob")));
     }
 
     private static void isBilledAgain(String bug, JsonNode run) {

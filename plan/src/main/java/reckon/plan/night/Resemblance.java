@@ -161,13 +161,16 @@ public final class Resemblance {
     private boolean hasEventsOfTheOtherDay() {
         return own.stream()
                 .filter(match -> match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS))
-                .anyMatch(match -> other.days().anyMatch(match.pair::keepsTimesOf));
+                .anyMatch(match -> other.days()
+                        .anyMatch(
+                                match.likeness == Likeness.SAME_KEYS
+                                        ? match.pair::keepsTimesOf
+                                        : match.pair.own().sample()::isDated));
     }
 
     /** Whether it is unchanged and no reference table, and what has changed is too small to be the events, and not new. */
     private boolean keepsItsLargestSource() {
         Match largest = own.getFirst();
-        double rows = largest.pair.own().sample().rows();
         return (largest.likeness == Likeness.SAME
                         || (largest.likeness == Likeness.SAME_VALUES && largest.pair.hasAnotherLayout()))
                 && isOfOneKind()
@@ -177,8 +180,8 @@ public final class Resemblance {
                 && own.stream()
                         .skip(1)
                         .filter(match -> match.likeness != Likeness.SAME)
-                        .allMatch(match -> !match.pair.hasANewIdOrTime()
-                                && 2 * match.pair.own().sample().rows() < rows);
+                        .allMatch(match ->
+                                !match.pair.hasANewIdOrTime() && 2 * match.pair.mostRows() < largest.pair.mostRows());
     }
 
     /** Whether a source is dated a day that both nights name. */

@@ -87,6 +87,10 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
                 .anyMatch(time -> column(time).isMost() && third.column(time).isLittle());
     }
 
+    double mostRows() {
+        return Math.max(ours().rows(), theirs().rows());
+    }
+
     /** Whether the same ids come with other columns. */
     boolean hasAnotherLayout() {
         return !own.fields().equals(other.fields()) && keepsIds();
