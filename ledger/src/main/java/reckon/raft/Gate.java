@@ -1,6 +1,7 @@
 package reckon.raft;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -23,6 +24,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
  */
 final class Gate implements ServerInterceptor {
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
+    private final Map<String, Member> dialled = new ConcurrentHashMap<>();
     private final Absentees absentees;
     private final Lock turn = new ReentrantLock(true);
     private volatile boolean open;
@@ -41,6 +43,16 @@ final class Gate implements ServerInterceptor {
 
     boolean isOpen() {
         return open;
+    }
+
+    /** The library keeps the first address that it is given for an id, for the life of its server. */
+    void dials(Member member) {
+        dialled.putIfAbsent(member.id(), member);
+    }
+
+    /** Present if the library would look for this member at another address. */
+    Optional<Member> mistakenFor(Member member) {
+        return Optional.ofNullable(dialled.get(member.id())).filter(first -> !first.equals(member));
     }
 
     void leads(FollowerInfo follower) {

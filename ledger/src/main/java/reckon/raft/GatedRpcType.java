@@ -165,6 +165,7 @@ public final class GatedRpcType implements RpcType {
 
         @Override
         public void addRaftPeers(Collection<RaftPeer> peers) {
+            peers.forEach(peer -> gate.dials(Member.of(peer)));
             plain.addRaftPeers(peers);
         }
 

@@ -137,6 +137,11 @@ public final class ReplicatedLedger implements AutoCloseable {
                 return refused("A replacement needs a new id and a new address. A coordinator that has only lost its"
                         + " folder can simply be started again.");
             }
+            Optional<Member> former = node().gate().mistakenFor(fresh);
+            if (former.isPresent()) {
+                return refused("'%s' was a member at %s. Give the new coordinator an id that was never used."
+                        .formatted(fresh.id(), former.get().address()));
+            }
             if (!next.removeIf(one -> one.id().equals(oldId))) {
                 return refused("There is no coordinator '" + oldId + "'");
             }
@@ -256,7 +261,7 @@ public final class ReplicatedLedger implements AutoCloseable {
         bornNanos = System.nanoTime();
         Joining joining = new Joining(current, links, known);
         try {
-            while (current.isAlive() && joining.supersededBy().isEmpty() && !current.equals(dismissed)) {
+            while (current.isAlive() && joining.supersededBy().isEmpty() && !mustStartAgain(current)) {
                 Standing next =
                         leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced())));
                 stand(current.giveWayIfDiskHangs() && current.gate().isOpen() ? DISK_HANGS : next);
@@ -290,6 +295,25 @@ public final class ReplicatedLedger implements AutoCloseable {
             setLogAside();
         }
         return !isClosedWithin(hasFailed ? RESTART_DELAY : Duration.ZERO);
+    }
+
+    /** Also if its options, or a former member, have given the library another address for a member than the log has. */
+    private boolean mustStartAgain(RaftNode current) {
+        List<Member> members = current.members();
+        List<Member> wrong = members.stream()
+                .flatMap(member -> current.gate().mistakenFor(member).stream())
+                .toList();
+        if (!wrong.isEmpty()
+                && members.contains(config.self())
+                && !members.equals(firstMembers)
+                && current.report().formerMembers().isEmpty()) {
+            LOG.warn(
+                    "The ledger does not have {}, so this coordinator goes by the ledger's members. Check its --members.",
+                    wrong.getFirst().describe());
+            firstMembers = members;
+            dismissed = current;
+        }
+        return current.equals(dismissed);
     }
 
     private static void end(RaftNode current) {

@@ -184,9 +184,34 @@ class RestartTest {
         cluster.awaitVoting();
         assertThat(cluster.leader().members()).isEqualTo(cluster.members);
 
+        assertThatThrownBy(() -> cluster.leader()
+                        .replace("c3", TestCluster.newMember(first))
+                        .join())
+                .hasMessageContaining("was a member at");
+
         cluster.start(old);
         awaitDetail(first, "is not a member");
         cluster.stop(first, leader);
+        cluster.commit(new Command.StartSeries("late", 2));
+        cluster.assertSeriesEverywhere(BOTH);
+    }
+
+    @Test
+    void memberThatIsStartedWithAWrongAddressOfAnotherGoesByItsLog() throws Exception {
+        cluster.stop(first);
+        LedgerConfig right = cluster.config(first);
+        List<Member> mistyped = cluster.members.stream()
+                .map(member -> member.id().equals(second) ? TestCluster.newMember(second) : member)
+                .toList();
+        cluster.start(new LedgerConfig(first, right.directory(), mistyped, right.tls()));
+        cluster.awaitVoting();
+        cluster.await("it leads", () -> {
+            if (!cluster.leaderId().equals(first)) {
+                cluster.leader().handOver().exceptionally(_ -> null).join();
+            }
+            return cluster.running.get(first).leadingTerm() != 0;
+        });
+        cluster.stop(leader);
         cluster.commit(new Command.StartSeries("late", 2));
         cluster.assertSeriesEverywhere(BOTH);
     }
