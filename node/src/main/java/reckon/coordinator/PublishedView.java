@@ -34,6 +34,9 @@ public final class PublishedView {
     /** Every table has it, even without rows. */
     private static final String FIRST_FILE = "part-00000.parquet";
 
+    /** For the process, since its memory is what they take, and a read outlasts its term. */
+    private static final SharedReads WHOLE_READS = new SharedReads(4);
+
     private final PublishedRuns runs;
     private final Warehouse warehouse;
     private final @Nullable String key;
@@ -102,7 +105,9 @@ public final class PublishedView {
     /** Fails, naming what is missing, unless a run that should be in the warehouse is there as it was published. */
     static void requireWhole(Services services, Run run) {
         if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT) {
-            PublishedFile.confirm(services.warehouseAddress(), filesIn(services.warehouse(), run));
+            WHOLE_READS.perform(
+                    run.id(),
+                    () -> PublishedFile.confirm(services.warehouseAddress(), filesIn(services.warehouse(), run)));
         }
     }
 
