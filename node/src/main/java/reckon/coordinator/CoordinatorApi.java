@@ -121,7 +121,8 @@ record CoordinatorApi(
                                 refusal.error()))
                         .toList(),
                 recorded.shown(read.series(), read.runs()),
-                warehouse(outdated.or(leader.publisher()::problem)),
+                warehouse(outdated.or(leader.publisher()::problem)
+                        .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
                 outdated.map(_ -> "the ledger is behind its warehouse").orElse(null));
     }
 

@@ -61,11 +61,14 @@ class LostStagingTest {
                             .path("waiting_for")
                             .asString())
                     .contains("monday.csv");
+            assertThat(cluster.status().path("warehouse").path("problem").asString(""))
+                    .contains("reckon void monday");
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
                     .hasMessageContaining("behind 'monday'");
 
             assertThat(cluster.call("void", "monday").expect(0).out()).contains("INV 1 to 2");
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+            assertThat(cluster.status().path("warehouse").has("problem")).isFalse();
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
                     .hasMessageContaining("tuesday");
             assertThatThrownBy(() -> cluster.submit("monday", "INV")).hasMessageContaining("is void");
