@@ -25,11 +25,13 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 final class Gate implements ServerInterceptor {
     private final Map<String, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Map<String, Member> dialled = new ConcurrentHashMap<>();
+    private final String self;
     private final Absentees absentees;
     private final Lock turn = new ReentrantLock(true);
     private volatile boolean open;
 
-    Gate(Absentees absentees) {
+    Gate(String self, Absentees absentees) {
+        this.self = self;
         this.absentees = absentees;
     }
 
@@ -96,9 +98,10 @@ final class Gate implements ServerInterceptor {
 
         @Override
         public void onMessage(Q message) {
-            if (!refused && absentees.contains(senderOf(message))) {
+            Optional<String> objection = objectionTo(headOf(message));
+            if (!refused && objection.isPresent()) {
                 refused = true;
-                call.close(Status.FAILED_PRECONDITION.withDescription("the sender missed a recovery"), new Metadata());
+                call.close(Status.FAILED_PRECONDITION.withDescription(objection.get()), new Metadata());
             } else if (!refused) {
                 inTurn(() -> super.onMessage(message));
             }
@@ -121,14 +124,23 @@ final class Gate implements ServerInterceptor {
         }
     }
 
-    private static String senderOf(Object message) {
-        RaftRpcRequestProto request = switch (message) {
+    /** The library answers whatever reaches it, and a leader with a wrong address would count this member twice. */
+    private Optional<String> objectionTo(RaftRpcRequestProto head) {
+        if (!head.getReplyId().isEmpty() && !head.getReplyId().toStringUtf8().equals(self)) {
+            return Optional.of("this is " + self);
+        }
+        return absentees.contains(head.getRequestorId().toStringUtf8())
+                ? Optional.of("the sender missed a recovery")
+                : Optional.empty();
+    }
+
+    private static RaftRpcRequestProto headOf(Object message) {
+        return switch (message) {
             case AppendEntriesRequestProto entries -> entries.getServerRequest();
             case RequestVoteRequestProto vote -> vote.getServerRequest();
             case InstallSnapshotRequestProto snapshot -> snapshot.getServerRequest();
             case StartLeaderElectionRequestProto election -> election.getServerRequest();
             default -> RaftRpcRequestProto.getDefaultInstance();
         };
-        return request.getRequestorId().toStringUtf8();
     }
 }

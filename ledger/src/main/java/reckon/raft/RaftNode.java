@@ -71,7 +71,7 @@ final class RaftNode implements AutoCloseable {
         ExitUtils.disableSystemExit();
         MemberFolder folder = new MemberFolder(config);
         self = config.self();
-        gate = new Gate(absentees);
+        gate = new Gate(self.id(), absentees);
         succession = new Succession(self.id(), RatisSettings.CALM_LONGEST_TIMEOUT_MILLIS, this::transferTo);
         folder.open();
         folder.mend(GROUP.getUuid());

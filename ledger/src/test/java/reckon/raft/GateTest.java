@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class GateTest {
-    private final Gate gate = new Gate(new Absentees("self"));
+    private final Gate gate = new Gate("self", new Absentees("self"));
     private final List<String> events = new CopyOnWriteArrayList<>();
 
     @Test
@@ -59,7 +59,18 @@ class GateTest {
         assertThat(events).containsExactly("FAILED_PRECONDITION", "present");
     }
 
+    @Test
+    void messageForAnotherMemberIsNotAnswered() {
+        gate.open();
+        deliver("leader", "other", () -> {});
+        assertThat(events).containsExactly("FAILED_PRECONDITION");
+    }
+
     private void deliver(String sender, Runnable beforeAppending) {
+        deliver(sender, "self", beforeAppending);
+    }
+
+    private void deliver(String sender, String receiver, Runnable beforeAppending) {
         ServerCall.Listener<AppendEntriesRequestProto> library = new ServerCall.Listener<>() {
             @Override
             public void onMessage(AppendEntriesRequestProto message) {
@@ -69,8 +80,9 @@ class GateTest {
         };
         gate.interceptCall(new Call(), new Metadata(), (_, _) -> library)
                 .onMessage(AppendEntriesRequestProto.newBuilder()
-                        .setServerRequest(
-                                RaftRpcRequestProto.newBuilder().setRequestorId(ByteString.copyFromUtf8(sender)))
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(ByteString.copyFromUtf8(sender))
+                                .setReplyId(ByteString.copyFromUtf8(receiver)))
                         .build());
     }
 

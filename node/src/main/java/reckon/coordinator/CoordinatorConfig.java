@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import reckon.input.InputRoots;
 import reckon.net.Address;
@@ -23,6 +24,9 @@ public record CoordinatorConfig(
         if (!members.containsKey(id)) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE, "'" + id + "' is not among the members " + members.keySet());
+        }
+        if (Set.copyOf(members.values()).size() < members.size()) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "two of the members have one address: " + members);
         }
         // A mistake must stop the start, not a later election.
         var _ = Topology.configured();
