@@ -11,7 +11,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.acceptance.known.ExpectedToFail;
+import reckon.plan.PlanningThread;
 import reckon.planner.Planner;
 
 /** How the planner's work grows with a pipeline. It is measured in bytes allocated, which the machine's load does not change. */
@@ -42,9 +42,7 @@ class LongListsTest {
     @Test
     void aChainOfViewsOnSeveralTasksIsCutIntoStagesInLinearTime() {
         double growth = growth(100, count -> Chain.WINDOWS.views(count) + "CREATE TABLE o AS FROM s" + count);
-        ExpectedToFail.because(
-                "planning grows with the square of the views",
-                () -> assertThat(growth).isLessThan(6));
+        assertThat(growth).isLessThan(6);
     }
 
     /** By what factor the work rises with four times the size. */
@@ -54,10 +52,13 @@ class LongListsTest {
 
     private static long work(String sql) {
         var threads = ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class);
-        return engine.bound("CREATE VIEW s0 AS FROM 't/*.parquet';\n" + sql, (pipeline, statistics) -> {
-            long before = threads.getTotalThreadAllocatedBytes();
-            Planner.plan(pipeline, statistics, InProcess.OPTIONS.withRowsPerTask(20));
-            return threads.getTotalThreadAllocatedBytes() - before;
-        });
+        // The total of all threads can miss one that is just ending.
+        return engine.bound(
+                "CREATE VIEW s0 AS FROM 't/*.parquet';\n" + sql,
+                (pipeline, statistics) -> PlanningThread.call(() -> {
+                    long before = threads.getCurrentThreadAllocatedBytes();
+                    Planner.plan(pipeline, statistics, InProcess.OPTIONS.withRowsPerTask(20));
+                    return threads.getCurrentThreadAllocatedBytes() - before;
+                }));
     }
 }

@@ -30,6 +30,8 @@ final class StageCutter {
         private final Set<Node> neighbours = new LinkedHashSet<>();
         /** Nodes whose rows reach it through an exchange. */
         private final Set<Node> senders = new LinkedHashSet<>();
+        /** Nodes of other groups that take its rows in either way. */
+        private final Set<Node> takers = new LinkedHashSet<>();
 
         private boolean scans;
 
@@ -78,6 +80,7 @@ final class StageCutter {
                 home.neighbours.add(input);
             }
         }
+        producers(home).forEach(producer -> producer.takers.add(node));
         join(
                 node,
                 home.neighbours.stream()
@@ -129,22 +132,22 @@ final class StageCutter {
                 && !wouldDelay(earlier, later);
     }
 
-    /** Whether an exchange or a third stage lies between two groups. */
+    /**
+     * Whether an exchange or a third stage lies between two groups. It searches forwards, where little has been added yet.
+     */
     private boolean mustFollow(Group later, Group earlier) {
-        Deque<Group> open = new ArrayDeque<>();
-        later.senders.forEach(sender -> open.add(groupOf(sender)));
-        later.neighbours.stream()
-                .map(this::groupOf)
-                .filter(group -> !group.equals(earlier))
-                .forEach(open::add);
+        if (later.senders.stream().anyMatch(sender -> groupOf(sender).equals(earlier))) {
+            return true;
+        }
+        Deque<Group> open = new ArrayDeque<>(Lists.filter(consumers(earlier), group -> !group.equals(later)));
         Set<Group> seen = new HashSet<>();
         while (!open.isEmpty()) {
             Group group = open.pop();
-            if (group.equals(earlier)) {
+            if (group.equals(later)) {
                 return true;
             }
             if (seen.add(group)) {
-                open.addAll(producers(group));
+                open.addAll(consumers(group));
             }
         }
         return false;
@@ -171,8 +174,10 @@ final class StageCutter {
         kept.scans |= dissolved.scans;
         kept.senders.addAll(dissolved.senders);
         kept.neighbours.addAll(dissolved.neighbours);
+        kept.takers.addAll(dissolved.takers);
         dissolved.nodes.forEach(node -> groups.put(node, kept));
         kept.neighbours.removeIf(node -> groupOf(node).equals(kept));
+        kept.takers.removeIf(node -> groupOf(node).equals(kept));
     }
 
     private List<Group> producers(Group group) {
@@ -180,6 +185,10 @@ final class StageCutter {
                 .map(this::groupOf)
                 .distinct()
                 .toList();
+    }
+
+    private List<Group> consumers(Group group) {
+        return group.takers.stream().map(this::groupOf).distinct().toList();
     }
 
     private int depth(Group group, Map<Group, Integer> known) {
