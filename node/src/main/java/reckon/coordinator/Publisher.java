@@ -162,6 +162,8 @@ final class Publisher implements AutoCloseable {
     /** Returns how many runs the ledger has learnt. Blocks. */
     int recover(boolean acceptLoss) {
         int learnt = custody.recover(acceptLoss);
+        // A backup lacks the records of runs that were retired since, and only this ledger knows their nights.
+        housekeeping.audit();
         housekeeping.collect();
         return learnt;
     }

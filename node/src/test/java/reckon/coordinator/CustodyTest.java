@@ -295,6 +295,23 @@ class CustodyTest {
     }
 
     @Test
+    void runThatWasRetiredSinceTheBackupHasItsRecordOnceTheLossIsAccepted() throws Exception {
+        try (Keeper keeper = founding("ledger");
+                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+            keeper.bill("monday");
+            copy(warehouse, root.resolve("backup"));
+            keeper.bill("tuesday");
+            keeper.retire("tuesday");
+            PathUtils.deleteDirectory(warehouse);
+            copy(root.resolve("backup"), warehouse);
+
+            publisher.recover(true);
+            assertThat(keeper.services.warehouse().receipts())
+                    .anyMatch(receipt -> receipt.key().equals("tuesday") && receipt.retention() == Retention.RETIRED);
+        }
+    }
+
+    @Test
     void warehouseThatTakesNoWritesIsStillInStep() throws Exception {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");

@@ -34,10 +34,9 @@ class FormerLeadersLogTest {
             cluster.coordinator.kill();
             Files.move(disk(), folder.resolve("given-up"));
             cluster.coordinator.start();
-            Wait.until(
-                    "it is recovered",
-                    () -> cluster.call("coordinator", "recover").exitCode() == 0);
-            assertThat(cluster.bill("next", "INV")).isEqualTo(3);
+            assertThat(cluster.client().get("/v1/node")).isPresent();
+            cluster.call("coordinator", "recover").expect(0);
+            assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(2);
             assertThat(warehouse().resolve("night")).doesNotExist();
         }
     }
