@@ -14,3 +14,7 @@
 `0.2`: that would merge codes that are now kept apart.
 
 **Cost.** Scans make a text of each value of such a column. A rate that one depot writes as `7.5` and another, beyond the sample, as `7.70` needs a declared type to be grouped by.
+
+So does `12.5` beyond a sample of `19.99` and `24.95`, as an independent tester (a model) found. Such a sample fits a writer that pads as well as one that does not, and no scan knows what the others
+meet, so only one of `12.5` and `12.50` can pass. Letting the shorter pass would refuse the other writer instead. Scans could report their spellings for the commit to compare; that was not built.
+`KnownInputIssuesTest` expects it to fail.

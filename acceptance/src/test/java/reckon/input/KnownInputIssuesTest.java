@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +34,7 @@ import reckon.columns.Batches;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -40,6 +43,8 @@ import reckon.plan.night.InputRecord;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
+import reckon.sql.BindSettings;
+import reckon.sql.Binder;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 
@@ -256,6 +261,28 @@ class KnownInputIssuesTest {
                     "a scan knows only the filter right above it",
                     () -> assertThatCode(() -> engine.run(sql.formatted(""), InProcess.OPTIONS))
                             .doesNotThrowAnyException());
+        }
+    }
+
+    @Test
+    void aPriceWithFewerDecimalsThanTheSamplesCanBeGroupedBy() throws IOException {
+        for (int depot = 10; depot < 50; depot++) {
+            write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");
+        }
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Pipeline pipeline = Binder.bind(
+                    "a.sql",
+                    "CREATE TABLE t AS SELECT DISTINCT price FROM read_csv('*.csv')",
+                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
+                    catalog::pin);
+            Source watched = catalog.check(pipeline, pipeline.sources(), files(), _ -> true)
+                    .sources()
+                    .getFirst();
+            Throwable failure = catchThrowable(() -> scan(watched));
+            assertThat(Optional.ofNullable(failure).stream())
+                    .allMatch(refusal -> refusal.toString().contains("other decimals"));
+            ExpectedToFail.because(
+                    "another scan may meet 12.50", () -> assertThat(failure).isNull());
         }
     }
 }

@@ -2,11 +2,16 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.DATA;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.input.csv.TotalsLine;
@@ -22,6 +27,16 @@ import reckon.sql.Sql;
  * key that says less, as a day does of a time or a month of a date, is not compared.
  */
 record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees) {
+    private static final Predicate<String> NUMBER =
+            Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?").asMatchPredicate();
+    private static final Predicate<String> DAY_OR_MONTH =
+            Pattern.compile("\\d\\d?").asMatchPredicate();
+    private static final Pattern COMPACT_DATE = Pattern.compile("((?:19|20)\\d\\d)(0[1-9]|1[0-2])([0-3]\\d)");
+
+    /** A date or a month, with its two short parts as groups. */
+    private static final Pattern DATE = Pattern.compile(
+            "(?:19|20)\\d\\d(?:(0[1-9]|1[0-2])([0-3]\\d)?|[-/](\\d\\d)(?:[-/](\\d\\d).*)?)|(\\d\\d)[./](\\d\\d)[./]\\d{4}.*");
+
     /** @param key the folder's value, decoded */
     static Optional<KeyedColumn> of(String name, Type type, String key) {
         if (type.equals(Type.VARCHAR)) {
@@ -30,25 +45,42 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
                 String text = Vectors.text(values, row);
                 return text.equals(key)
                         || text.isEmpty()
-                        || bare(text).equals(bare)
+                        || ((NUMBER.test(key) && NUMBER.test(text))
+                                ? new BigDecimal(key).compareTo(new BigDecimal(text)) == 0
+                                : bare(text).equals(bare))
+                        || isPartOfDate(key, text)
                         || (text.matches("\\d{4}-\\d\\d.*") && bare(text).startsWith(bare))
                         || TotalsLine.isLabel(text);
             }));
         }
+        Matcher compact = COMPACT_DATE.matcher(key);
+        String spelled = type.kind() == Type.Kind.DATE && compact.matches() ? compact.replaceFirst("$1-$2-$3") : key;
         if (type.kind().name().startsWith("TIME")
-                || (type.kind() == Type.Kind.DATE && !key.matches("\\d{4}-.*"))
+                || (type.kind() == Type.Kind.DATE && !spelled.matches("\\d{4}-.*"))
                 || type.isFloatingPoint()
                 || Vectors.isWide(type)) {
             return Optional.empty();
         }
         return TextType.of(type, Spelling.PLAIN, true)
-                .read(key)
+                .read(spelled)
                 .map(Exact::stored)
                 .map(BigInteger::longValue)
                 .map(value -> new KeyedColumn(
                         name,
                         key,
-                        (values, row) -> !(values instanceof Vector.Longs longs) || longs.values()[row] == value));
+                        (values, row) -> !(values instanceof Vector.Longs longs)
+                                || longs.values()[row] == value
+                                || (type.scale() == 0 && isPartOfDate(key, Long.toString(longs.values()[row])))));
+    }
+
+    /** As under {@code year=2027/month=01/day=04}, where the column has the whole date as a text or a number. */
+    private static boolean isPartOfDate(String key, String value) {
+        Matcher date = DATE.matcher(value);
+        return DAY_OR_MONTH.test(key)
+                && date.matches()
+                && IntStream.rangeClosed(1, date.groupCount())
+                        .mapToObj(date::group)
+                        .anyMatch(part -> part != null && Integer.parseInt(part) == Integer.parseInt(key));
     }
 
     /** Writers change the case, the accents and the signs that a folder's name may not have, and pad numbers. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
+import reckon.columns.Vectors;
 import reckon.plan.Expr;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -146,6 +147,10 @@ class FoldersTest extends InputFixture {
                 "Kiel~'Total'~'Ulm'",
                 "Koeln~'Köln'~'Ulm'",
                 "20270104~'2027-01-04 late'~'2027-01-05 late'",
+                "20270104~DATE '2027-01-04'~DATE '2027-01-05'",
+                "04~20270104~20270105",
+                "01~202701~202702",
+                "04~'2027-01-04 late'~'2027-01-05 late'",
                 "bad_ems~'Bad Ems'~'Bad Elster'",
                 "2027-01-04~DATE '2027-01-04'~DATE '2027-01-05'"
             })
@@ -159,6 +164,19 @@ class FoldersTest extends InputFixture {
             assertThat(input.scan(source, "kg")).containsExactly("5");
             assertThat(input.scan(input.pin("*/a" + format, "hive_partitioning", "false")))
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void aTextKeyKeepsItsSignAndPointButMayBeAPartOfADate() throws Exception {
+        for (String row : List.of(
+                "-5 5 no", "1.5 15 no", "7 007 yes", "04 20270104 yes", "04 04.01.2027 yes", "04 05.01.2027 no")) {
+            String[] parts = row.split(" ", -1);
+            assertThat(KeyedColumn.of("k", Type.VARCHAR, parts[0])
+                            .orElseThrow()
+                            .agreesWith(Vectors.strings(List.of(parts[1])), 1))
+                    .as(row)
+                    .isEqualTo(parts[2].equals("yes"));
         }
     }
 

@@ -59,7 +59,7 @@ public final class Unsampled {
                         BadRecord.shown(text) + " stands in the column " + Sql.identifier(column.name())
                                 + (isText
                                         ? ", which had no value in the sample and so is text. The pipeline orders it, and as text 9 is more than 10"
-                                        : ", which was detected as numbers, but with other zeros at its end than the sample has. The pipeline would take two codes such as 1.1 and 1.10 for one")
+                                        : ", which was detected as numbers, but with other decimals than the sample's values have. The pipeline could take two codes such as 1.1 and 1.10 for one")
                                 + ". Declare its type with the option types, as VARCHAR if text is meant"));
             }
         }
