@@ -5,4 +5,7 @@
 - **Fix.** The constant keeps the position of its formula. `NanSigns` finds that formula in the statement or a macro, and computes it alone.
 - **Test.** `AsReleasedTest.aConstantNanKeepsItsSignBesideANumber`
 
+At first that served only statements that cannot run whole. Seed 6100931 of the random pipelines then failed the check for gaps, because a NaN made a statement with numbers
+run whole. The signs are now restored first, so such a statement is spread (`AsReleasedTest.numbersAreFollowedPastAConstantNan`).
+
 Left: a formula on a macro's parameter, such as `b * 2`, cannot be computed alone, and is still taken as positive (`SqlLimitsTest`).

@@ -6,5 +6,8 @@
 - **Test.** `AsReleasedTest.soIsOneInAMacro`. On the old code it stopped at a second bug: `FROM 'name.parquet'` in a macro failed with a permission error, since `FileReads` did not parse macros. It now parses each body.
 - **Cost.** As in a statement, a quantile of a wide DECIMAL is computed twice. An unaliased `median` in a table macro has another name inside the calling statement.
 
+An independent tester (a model) named further forms, now rewritten too: `quantile_cont(0.3 ORDER BY x)`, a statement that also has `list_median(NULL)`, and `concat_ws` beside `UNPACK` or after a dot.
+The manual lists its two other leads: `parse_dirname` with a NULL separator, and `substring_grapheme` from before the start. No fix was tried for those.
+
 Left: `x.median()`, a macro before `OVER`, and `PIVOT`. One aggregate cannot do, since the result's type is needed outside it and only a second aggregate can supply that.
 Rewriting the bound plan would reach all three, but not the reference run or a statement that runs whole, so `compare` would report sound runs.

@@ -27,26 +27,34 @@ final class NanSigns {
     }
 
     /**
-     * For a statement that cannot run whole. A NaN whose formula cannot be computed alone is taken as positive, unless the
-     * statement speaks of signs.
-     *
      * @param trees the syntax of the statement and of the macros
      * @return whether another attempt to translate the plan can succeed
      */
-    static boolean restore(JsonNode plan, Fragment text, List<JsonNode> trees, Session session) {
+    static boolean restore(JsonNode plan, List<JsonNode> trees, Session session) {
         List<JsonNode> unsigned = unsignedIn(plan);
         for (JsonNode node : Nodes.all(plan)) {
             if (Nodes.type(node).equals("VALUE_CONSTANT") && !unsignedIn(node).isEmpty()) {
-                restore(node, trees, session);
+                restoreIn(node, trees, session);
             }
         }
-        if (text.tokens().stream().noneMatch(token -> token.text().matches("(?i)signbit|\\s*-nan\\s*"))) {
-            unsignedIn(plan).forEach(nan -> ((ObjectNode) nan).put(SIGNED, "nan"));
-        }
-        return !unsigned.isEmpty() && unsignedIn(plan).isEmpty();
+        return unsignedIn(plan).size() < unsigned.size();
     }
 
-    private static void restore(JsonNode constant, List<JsonNode> trees, Session session) {
+    /**
+     * For a statement that cannot run whole either: takes the others as positive, unless it speaks of signs.
+     *
+     * @return whether another attempt to translate the plan can succeed
+     */
+    static boolean forgo(JsonNode plan, Fragment text) {
+        if (text.tokens().stream().anyMatch(token -> token.text().matches("(?i)signbit|\\s*-nan\\s*"))) {
+            return false;
+        }
+        List<JsonNode> unsigned = unsignedIn(plan);
+        unsigned.forEach(nan -> ((ObjectNode) nan).put(SIGNED, "nan"));
+        return !unsigned.isEmpty();
+    }
+
+    private static void restoreIn(JsonNode constant, List<JsonNode> trees, Session session) {
         List<JsonNode> nans = unsignedIn(constant);
         List<List<String>> found = trees.stream()
                 .flatMap(tree -> Nodes.all(tree).stream())

@@ -141,7 +141,8 @@ final class ReleasedCalls {
                     edits.add(new Fragment.Edit(index, index, Sql.identifier(function + TWIN)));
                 }
             } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
-                    && !sql.at(index - 1).is(".")
+                    && (function.equals("concat_ws") || !sql.at(index - 1).is("."))
+                    && !(sql.at(index + 2).is("null") && function.startsWith("list_"))
                     && !Restrictions.hasColumnList(sql, index)
                     && !sql.items(index + 1).isEmpty()) {
                 edits.add(
@@ -164,11 +165,12 @@ final class ReleasedCalls {
 
     /** 1.5 takes a list's text, and 2.0 its elements. */
     private Fragment.Edit joinedTexts(Fragment sql, int call, Choice choice) {
-        String arguments = Sql.commas(
-                sql.items(call + 1),
-                item -> item.at(0).is("*")
-                        ? "UNPACK(CAST(" + item.slice(1, item.size()).text() + " AS VARCHAR))"
-                        : "CAST(" + text(item, choice) + " AS VARCHAR)");
+        String arguments = Sql.commas(sql.items(call + 1), item -> {
+            boolean unpacks = item.at(0).is("*") || item.callAt(0).equals("unpack");
+            return unpacks
+                    ? "UNPACK(CAST(" + item.slice(1, item.size()).text() + " AS VARCHAR))"
+                    : "CAST(" + text(item, choice) + " AS VARCHAR)";
+        });
         return new Fragment.Edit(call, sql.closing(call + 1), "concat_ws(" + arguments + ")");
     }
 
@@ -176,10 +178,11 @@ final class ReleasedCalls {
         int last = sql.closing(call + 1);
         boolean isWithin = sql.at(last + 1).is("within");
         int first = isWithin ? last + 6 : call + (sql.at(call + 2).name().matches("distinct|all") ? 3 : 2);
-        int end = first;
-        while (sql.at(end).nesting() >= 0 && !sql.at(end).is(",") && !endsValue(sql.at(end))) {
-            end = sql.closing(end) + 1;
+        // In quantile_cont(0.5 ORDER BY x), as WITHIN GROUP, the values are those of the order.
+        if (sql.callAt(call).endsWith("_cont") && sql.at(endOfValue(sql, first)).is("order")) {
+            first = endOfValue(sql, first) + 2;
         }
+        int end = endOfValue(sql, first);
         last = isWithin ? sql.closing(last + 3) : last;
 
         last = sql.at(last + 1).is("filter") && sql.at(last + 2).is("(") ? sql.closing(last + 2) : last;
@@ -199,6 +202,14 @@ final class ReleasedCalls {
             calls.set(2, "NULL");
         }
         return new Fragment.Edit(call, last, "\"released quantile\"(" + String.join(", ", calls) + ")");
+    }
+
+    private static int endOfValue(Fragment sql, int first) {
+        int end = first;
+        while (sql.at(end).nesting() >= 0 && !sql.at(end).is(",") && !endsValue(sql.at(end))) {
+            end = sql.closing(end) + 1;
+        }
+        return end;
     }
 
     private static boolean endsValue(Token token) {

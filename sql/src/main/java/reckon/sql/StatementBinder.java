@@ -205,15 +205,18 @@ final class StatementBinder {
             steps.discardParts();
             construct = e.construct();
         }
+        if (construct.equals(NanSigns.CONSTRUCT)) {
+            String query = TimeGuards.withWholeUnits(definition.select(definition.body().text(sources)));
+            if (NanSigns.restore(plan, compared.treesFor(query), session)) {
+                return translate(definition, sources, plan);
+            }
+        }
         try {
             Relation rows = new OpaqueStatement(context, tables, names, compared, session, plain, settings)
                     .wrap(definition, sources, plan, construct);
             return add(definition, plan, rows, false);
         } catch (Refusal e) {
-            String query = TimeGuards.withWholeUnits(
-                    definition.select(definition.body().text(sources)));
-            if (!construct.equals(NanSigns.CONSTRUCT)
-                    || !NanSigns.restore(plan, definition.body(), compared.treesFor(query), session)) {
+            if (!construct.equals(NanSigns.CONSTRUCT) || !NanSigns.forgo(plan, definition.body())) {
                 throw e;
             }
             steps.discardParts();

@@ -14,4 +14,3 @@ SELECT id, (SELECT max(v) FROM (VALUES (a), (b)) q(v)) FROM l
 PIVOT (SELECT a, id, d FROM l) ON id IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21) USING max(d) GROUP BY a
 FROM unnest((SELECT list(x) FROM r))
 SELECT id, z FROM l JOIN r ON a = x AND random() + y < 100 + b
-SELECT isnan('nan'::FLOAT), signbit('-nan'::DOUBLE), signbit('nan'::DOUBLE)

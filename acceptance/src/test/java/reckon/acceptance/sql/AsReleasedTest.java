@@ -49,6 +49,8 @@ class AsReleasedTest {
             epoch_ms(ts - INTERVAL 2 SECONDS - INTERVAL 200 MICROSECONDS) | 0
             epoch_ms(ts::TIME) + epoch_ms(ts::DATE)       | 1999
             concat_ws('-', [ms, 2], NULL, 'a')            | [1999, 2]-a
+            concat_ws('-', [ms, 2], UNPACK(COLUMNS('^ms'))) | [1999, 2]-1999
+            ('-').concat_ws([ms, 2], 'a')                 | [1999, 2]-a
             hour(TRY_CAST('04/01/27 10:00:00' AS TIMESTAMPTZ)) IS NULL | true
             (NULL AT TIME ZONE 'UTC') IS NULL             | true
             try_strptime('99-53-7', '%G-%V-%u') IS NULL   | true
@@ -70,6 +72,8 @@ class AsReleasedTest {
             quantile_cont(x, [0.3, 0.7])                                | [-3.78, 3.08]
             quantile_cont(x::DECIMAL(20, 2), [0.3, 0.7])                | [-3.77, 3.08]
             percentile_cont(0.3) WITHIN GROUP (ORDER BY x DESC)         | 3.09
+            quantile_cont(0.3 ORDER BY x DESC)                          | 3.09
+            [list_median(list(x)), list_median(NULL)]                   | [-0.35, NULL]
             list_median(list(x))                                        | -0.35
             list_aggregate(list(x), 'median')                           | -0.35
             DISTINCT median(x) OVER ()                                  | -0.35
@@ -116,6 +120,13 @@ class AsReleasedTest {
         String sql = "CREATE MACRO spoilt(x) AS x * -('nan'::DOUBLE); CREATE TABLE result AS SELECT " + value
                 + " AS v, next_number('A', 1) FROM 't/*.parquet' WHERE i = 1";
         assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected + ",1");
+    }
+
+    @Test
+    void numbersAreFollowedPastAConstantNan() {
+        engine.check("""
+                CREATE VIEW v AS SELECT next_number('A', i + 1) AS n, k FROM 't/*.parquet';
+                CREATE TABLE result AS SELECT n, k + -('nan'::DOUBLE) AS x FROM v""", InProcess.OPTIONS);
     }
 
     /** DuckDB's answers here follow the order of the rows and of the arguments. */
