@@ -18,7 +18,7 @@ Tests: `ShownNumbersTest`.
 
 ## `coalesce(n, '2.60')`
 
-It gave 3, as in DuckDB. Only the casts of comparisons and arithmetic were guarded. Trying 45 forms showed that DuckDB converts a bare string anywhere, but a text column
+It gave 3, as in DuckDB, and `greatest` rounded a variable in the same way. Only the casts of comparisons and arithmetic were guarded. Trying 45 forms showed that DuckDB converts a bare string anywhere, but a text column
 only in comparisons and searches, in the default of `lag`, `lead` and `list_resize`, in a frame's offset, and in the later branch of a recursive CTE.
 `CutConstants` now judges every cast of a bare string, and `ComparedTexts` guards those other places.
 

@@ -206,7 +206,8 @@ final class StatementBinder {
             construct = e.construct();
         }
         if (construct.equals(NanSigns.CONSTRUCT)) {
-            String query = TimeGuards.withWholeUnits(definition.select(definition.body().text(sources)));
+            String query = TimeGuards.withWholeUnits(
+                    definition.select(definition.body().text(sources)));
             if (NanSigns.restore(plan, compared.treesFor(query), session)) {
                 return translate(definition, sources, plan);
             }

@@ -26,7 +26,16 @@ class RandomPipelinesTest {
     @Test
     void seedsThatOnceFailedPass(@TempDir Path folder) throws InterruptedException, ExecutionException {
         Campaign campaign = Campaign.run(
-                List.of(611_321L, 703_996L, 720_031L, 3_201_089L, 3_300_247L, 3_300_544L, 3_301_228L, 4_202_272L, 6_100_931L),
+                List.of(
+                        611_321L,
+                        703_996L,
+                        720_031L,
+                        3_201_089L,
+                        3_300_247L,
+                        3_300_544L,
+                        3_301_228L,
+                        4_202_272L,
+                        6_100_931L),
                 1,
                 folder);
         assertThat(campaign.faults()).isEmpty();

@@ -65,6 +65,7 @@ class ChecksTest {
             WITH c AS (SELECT if(i < 0, error('no'), i) FROM t WHERE i = 3) FROM c => found 1 row
             FROM t WHERE CASE WHEN i = 3 THEN 1.5 WHEN i >= 0 THEN 15 ELSE error('no') END < 5 => found 1 row
             FROM t WHERE CASE WHEN i = 3 THEN 1.5 WHEN i >= 0 THEN 1.5::INTEGER ELSE error('no') END < 2 => found 1 row
+            WITH c AS (SELECT i, if(i < 0, error('negative'), i) AS x FROM t) SELECT a.x FROM c a JOIN c USING (i) => found 30 rows
             SELECT 'three' FROM t WHERE if(i < 0, error('no'), i) = 3 => found 1 row
             SELECT CASE WHEN i < 0 THEN error('no') WHEN i = 3 THEN 'a' ELSE 'b' END FROM t WHERE i = 3 => found 1 row
             SELECT count(*) FROM t WHERE if(i < 0, error('no'), i) = 3 => found 1 row

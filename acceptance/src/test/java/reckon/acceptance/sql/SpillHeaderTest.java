@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.columns.Batches;
 import reckon.columns.Vectors;
 import reckon.duck.Database;
@@ -38,18 +40,47 @@ class SpillHeaderTest {
                 while (Files.getAttribute(block.toPath(), "unix:nlink").equals(1)) {
                     Thread.sleep(10);
                 }
-                try (RandomAccessFile bytes = new RandomAccessFile(block, "rw")) {
-                    bytes.seek(8);
-                    int flipped = bytes.read() ^ 8;
-                    bytes.seek(8);
-                    bytes.write(flipped);
-                }
+                flip(block.toPath());
             }
             assertThatThrownBy(() -> digest(database, "held"))
                     .isInstanceOfSatisfying(
                             ReckonException.class, e -> assertThat(e.kind()).isEqualTo(ReckonException.Kind.TRANSIENT));
         }
         assertThat(spill).isEmptyDirectory();
+    }
+
+    /** As with a file that is too young to have been seen, or on a disk without hard links. */
+    @Test
+    void soIsOneInAFileThatHasNotBeenLinked(@TempDir Path spill, @TempDir Path elsewhere) throws IOException {
+        try (Database database = Database.open(new Databases.Settings(1, 16 << 20, spill, "UTC", List.of(), ""))) {
+            String expected = digest(database, "(" + ROWS + ")");
+            database.execute("CREATE TABLE held AS " + ROWS, List.of());
+            File[] blocks = spill.toFile().listFiles(file -> file.getName().endsWith(".block"));
+            assertThat(blocks).isNotEmpty();
+            for (File block : blocks) {
+                // A file that has a second name already is passed over.
+                Path copy = Files.copy(block.toPath(), elsewhere.resolve(block.getName()));
+                flip(copy);
+                Files.move(
+                        Files.createLink(spill.resolve("next"), copy), block.toPath(), StandardCopyOption.ATOMIC_MOVE);
+            }
+            ExpectedToFail.because("the values come back shifted", () -> {
+                try {
+                    assertThat(digest(database, "held")).isEqualTo(expected);
+                } catch (ReckonException e) {
+                    assertThat(e.kind()).isEqualTo(ReckonException.Kind.TRANSIENT);
+                }
+            });
+        }
+    }
+
+    private static void flip(Path block) throws IOException {
+        try (RandomAccessFile bytes = new RandomAccessFile(block.toFile(), "rw")) {
+            bytes.seek(8);
+            int flipped = bytes.read() ^ 8;
+            bytes.seek(8);
+            bytes.write(flipped);
+        }
     }
 
     private static String digest(Database database, String rows) {
