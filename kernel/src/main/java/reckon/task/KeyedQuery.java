@@ -49,8 +49,7 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         return switch (rel) {
             case Rel.Aggregate r ->
                 !Aggregation.supports(r)
-                        && !r.keys().isEmpty()
-                        && r.calls().stream().anyMatch(KeyedQuery::holdsValues);
+                        && r.calls().stream().anyMatch(r.keys().isEmpty() ? OneGroup::canSortFor : KeyedQuery::holdsValues);
             case Rel.Window r ->
                 !Window.supports(r)
                         && (treeBytesPerRow(r) > 0
@@ -129,6 +128,9 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
 
     /** If exact statistics would not fit, DuckDB's own do the work. Their last bits follow the plan. */
     private BatchStream alone(HeldRows rows) {
+        if (rel instanceof Rel.Aggregate aggregate) {
+            return new OneGroup(task, sql, aggregate, wanted).run(rows);
+        }
         if (!isSafe(rows.rows()) && !isSafe(largestPartition(rows))) {
             throw new ReckonException(
                     ReckonException.Kind.MEMORY,

@@ -66,6 +66,20 @@ class LargeGroupsTest {
                 InProcess.OPTIONS.withRowsPerTask(10_000_000));
     }
 
+    /** The sums show the order in their last bits. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(sin(id) * a ORDER BY name DESC) AS s, approx_quantile(b, 0.3 ORDER BY name) AS q, max(a) AS m FROM t",
+                """
+                SELECT id % 999999 = 7 AS k, hash(list(b ORDER BY a NULLS FIRST, id DESC)) AS l, median(a) AS m,
+                       md5(string_agg(name, ';' ORDER BY id) FILTER (depot = 1 AND id % 5 = 0)) AS names, count(*) AS n
+                FROM t GROUP BY k"""
+            })
+    void oneGroupThatDoesNotFitIsSortedForEachCall(String query) {
+        engine.check("CREATE VIEW t AS FROM 't/*.parquet'; CREATE TABLE r AS " + query, InProcess.OPTIONS);
+    }
+
     /** Their exact states would take more than DuckDB has. */
     @Test
     void runningStatisticsOfALargePartitionFit() {
