@@ -9,4 +9,4 @@
 
 Windows with keys now seldom spill in DuckDB, whose spills are [slow](bug-damaged-spill-file.md): a moving sum over 6 million rows went from 18 to 10 s.
 
-Left: one key that does not fit. An aggregate with an order of its own holds the frames of 2,048 rows at once, and no setting makes that fewer. Sorting a `list` afterwards would hold as many.
+Left: one key that does not fit, but for [the common ordered aggregates](bug-one-large-ordered-group.md). An aggregate with an order of its own holds the frames of 2,048 rows at once, and no setting makes that fewer. Sorting a `list` afterwards would hold as many.

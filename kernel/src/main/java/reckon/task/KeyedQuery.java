@@ -49,7 +49,8 @@ record KeyedQuery(Task task, SqlOperators sql, Rel rel, List<Column> keys, List<
         return switch (rel) {
             case Rel.Aggregate r ->
                 !Aggregation.supports(r)
-                        && r.calls().stream().anyMatch(r.keys().isEmpty() ? OneGroup::canSortFor : KeyedQuery::holdsValues);
+                        && r.calls().stream()
+                                .anyMatch(r.keys().isEmpty() ? OneGroup::canSortFor : KeyedQuery::holdsValues);
             case Rel.Window r ->
                 !Window.supports(r)
                         && (treeBytesPerRow(r) > 0

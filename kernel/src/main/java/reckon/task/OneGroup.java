@@ -22,14 +22,29 @@ import reckon.plan.SortKey;
 record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wanted) {
     /** Over sorted rows, these give the very bits that they give with an order of their own. {@code entropy} does not. */
     private static final Set<String> FOLLOW_THEIR_INPUT = Set.of(
-            "list", "array_agg", "string_agg", "group_concat", "listagg", "sum", "avg", "mean", "fsum", "kahan_sum", "sumkahan",
-            "favg", "product", "approx_quantile", "approx_top_k");
+            "list",
+            "array_agg",
+            "string_agg",
+            "group_concat",
+            "listagg",
+            "sum",
+            "avg",
+            "mean",
+            "fsum",
+            "kahan_sum",
+            "sumkahan",
+            "favg",
+            "product",
+            "approx_quantile",
+            "approx_top_k");
 
     /** The result is one row, which is copied whole on its way. */
     private static final int RESULT_SHARE = 3;
 
     static boolean canSortFor(AggregateCall call) {
-        return FOLLOW_THEIR_INPUT.contains(call.function()) && !call.distinct() && !call.orderBy().isEmpty();
+        return FOLLOW_THEIR_INPUT.contains(call.function())
+                && !call.distinct()
+                && !call.orderBy().isEmpty();
     }
 
     BatchStream run(HeldRows rows) {
@@ -51,7 +66,8 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
         List<Vector> vectors = new ArrayList<>();
         long bytes = 0;
         for (Column column : wanted) {
-            List<AggregateCall> calls = Lists.filter(rel.calls(), call -> call.result().id() == column.id());
+            List<AggregateCall> calls =
+                    Lists.filter(rel.calls(), call -> call.result().id() == column.id());
             Batch value = calls.stream().anyMatch(OneGroup::canSortFor)
                     ? overSorted(rows, calls.getFirst())
                     : aggregate(rows.read(), rel.input().columns(), calls, column);
@@ -71,12 +87,14 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
                 .toList();
         List<Column> layout = Layouts.union(Layouts.union(rel.keys(), read), SortKey.columnsOf(call.orderBy()));
         Rel sort = new Rel.Limit(new Rel.Values(layout, List.of()), call.orderBy(), List.of(), Long.MAX_VALUE, 0);
-        BatchStream narrow = rows.read(false, Batches.positions(layout, rel.input().columns()));
+        BatchStream narrow =
+                rows.read(false, Batches.positions(layout, rel.input().columns()));
         HeldRows sorted = task.hold();
         try (BatchStream query = sql.runAlone(sort, List.of(task.whileWanted(narrow)), layout)) {
             sorted.addAll(task.whileWanted(query));
         }
-        var inTurn = new AggregateCall(call.result(), call.function(), call.arguments(), false, call.filter(), List.of());
+        var inTurn =
+                new AggregateCall(call.result(), call.function(), call.arguments(), false, call.filter(), List.of());
         return aggregate(sorted.take(), layout, List.of(inTurn), call.result());
     }
 
