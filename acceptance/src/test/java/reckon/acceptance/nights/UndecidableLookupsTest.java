@@ -3,6 +3,7 @@ package reckon.acceptance.nights;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Office.numbered;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
@@ -40,11 +41,27 @@ class UndecidableLookupsTest {
                         + "CREATE TABLE met AS FROM tonight;");
     }
 
+    @Test
+    void norAreEventsOutsideTheWindowOfAPipelineThatWasToldToBillAgain() {
+        String sql = numbered("""
+                SELECT id, getvariable('day')::DATE AS day FROM 'events/*.parquet' ANTI JOIN (
+                    FROM read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', day: 'DATE'})
+                    WHERE day > getvariable('day')::DATE - 7) USING (id)""");
+        office.deliver(0);
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.publish("second", sql, "variables", Map.of("day", "2027-01-14"), "again", true);
+        isBilledAgain(
+                "they pass for fees from then on", office.submit("third", sql, "variables", Map.of("day", "2027-01-24")));
+    }
+
     private void isBilledAgain(String bug, String sql) {
         office.deliver(0);
         office.publish("first", sql);
         office.write("events/late.parquet", Office.events(2000, 2003));
-        JsonNode run = office.submit("second", sql);
+        isBilledAgain(bug, office.submit("second", sql));
+    }
+
+    private static void isBilledAgain(String bug, JsonNode run) {
         boolean refused = run.path("error").asString("").contains("already billed");
         assertThat(refused || run.path("state").asString("").equals("published"))
                 .as(run::toString)
