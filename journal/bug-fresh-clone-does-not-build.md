@@ -6,6 +6,6 @@
 
 **Cause.** The module `node` had gained a dependency on the test classes of `storage`, and the launcher builds without any tests.
 
-**Fix.** The dependency was taken out.
+**Fix.** `node/pom.xml` asks for them only when tests are built.
 
 **Test.** `.ci/run` ends by building a copy of the tracked files with the launcher.

@@ -51,7 +51,8 @@ class UndecidableLookupsTest {
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
         office.publish("second", sql, "variables", Map.of("day", "2027-01-14"), "again", true);
         isBilledAgain(
-                "they pass for fees from then on", office.submit("third", sql, "variables", Map.of("day", "2027-01-24")));
+                "they pass for fees from then on",
+                office.submit("third", sql, "variables", Map.of("day", "2027-01-24")));
     }
 
     private void isBilledAgain(String bug, String sql) {
