@@ -19,6 +19,9 @@ and a warehouse that is lost or has only a record which another run may have wri
 publishing it bills a night twice. The stored samples have both cases, `feb-01` and `apr-02`. Staged files do not tell, since a leader that dies at the refusal leaves them too. So the run fails and
 its numbers stay used, which is a gap. `UnknownVerdictTest`.
 
+That is no proof that it cannot be mended. The nights of 0.4.0 have a field, `possibleEvents`, that those of 0.3.0 lack, so a commit's bytes can show which release wrote it, at least where the field is set.
+The commit could then be judged again by a frozen copy of that release's rule. That takes both releases' comparisons of nights, and was not built.
+
 ## A poll without a ticket
 
 After a cancellation, the next poll of the cancelled submission and a new submission of the same job are the same bytes. The first must be told `Cancelled`, and the second must run.
