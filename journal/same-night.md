@@ -107,12 +107,14 @@ In each row, the two inputs give Reckon the same bytes, SQL, variables and histo
 | The same events under `by=a` and `by=b`, after one night was billed for both with `--again` | It is a second operator's slip | These are two charges on every night | Passes |
 | The same files and table under another series and an unrelated key | The series was renamed | It is a second book, such as the live one after a trial | Passes |
 | An anti join on `(id, at)`, then the same ids with `at` new | `at` is the time of the export | An id is billed for each of its times | Passes |
-| A key of 0.2.0, repeated with `--time-zone Asia/Tokyo` | That run had this zone | It had another, which it did not store | Returns what was published |
+| The same ids with a new date and amounts, then those rows under another label, after `--again` for such a pair | It is a copy of a later night | It is a fee on a list that was counted anew | Passes |
 
 Those that pass could be refused once, too. But in each the second reading is the ordinary use, or what the SQL or an earlier `--again` asks for.
 An independent tester (a model) checked the pairs of 0.5.0; the last eight rows narrow those, and nobody else has checked them.
 
-Two cases are open without such a proof. A variable in an equality, a function or a window after a dedup or a join may pass the same rows, and it would take a sample of the rows that
+A key of 0.2.0 that is repeated in another time zone returns what was published. That release stored no zone, but to run the SQL again and compare the tables would mostly tell; that was not built.
+
+Two more cases are open without such a proof. A variable in an equality, a function or a window after a dedup or a join may pass the same rows, and it would take a sample of the rows that
 reach the numbering to see that; [a bound that moves alone](bug-label-bills-twice.md#bounds) is decided from the plan.
 A correction that swaps one row of a large night for another keeps its count of rows, and its samples miss it.
 

@@ -11,7 +11,6 @@ import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
-import reckon.plan.night.Likeness;
 import reckon.plan.night.Night;
 import reckon.plan.night.Resemblance;
 
@@ -110,10 +109,8 @@ public final class Replacements {
         boolean continuesIt = line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
         if (night.isForAnotherPeriodThan(former)) {
             // The other date may be only that of the invoices.
-            boolean named = !night.filtersOtherwiseThan(former)
-                    && (continuesIt || sharesADayOfItsOwn(night, former, line, published));
-            boolean same = rows.map(found -> found.isCertainWhateverIsChosen()
-                            || (named && found.likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)))
+            boolean named = continuesIt || sharesADayOfItsOwn(night, former, line, published);
+            boolean same = rows.map(found -> found.isCertainWhateverIsChosen() || (named && found.looksCorrected()))
                     .orElse(former.sources().isEmpty());
             return same
                     ? Optional.empty()

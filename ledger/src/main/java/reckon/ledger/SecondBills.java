@@ -193,14 +193,17 @@ final class SecondBills {
         }
         boolean certain = rows.isCertainWhateverIsChosen();
         Predicate<Resemblance> related = theirs -> theirs.isOfOneKind() || !rows.isOfOneKind();
-        BiPredicate<Rival, Rival> alike = (one, two) -> Resemblance.of(one.night, two.night)
-                .filter(related)
-                .filter(theirs -> theirs.passesTheSameRows() || (!certain && theirs.outweighsVariables()))
-                .isPresent();
-        Sign sign = certain && isOneDaysEvents(rival, rows) ? Sign.RELABELLED : Sign.OTHER_LABEL;
-        boolean due = (sign == Sign.OTHER_LABEL
-                        && isDue(rival, precedents(rival, related.and(Resemblance::mayBeOneList)), alike))
-                || areUsualLabels(rival, alike);
+        boolean movedBound = night.filtersUnseenOtherwiseThan(rival.night);
+        BiPredicate<Rival, Rival> alike = (one, two) -> one.night.filtersUnseenOtherwiseThan(two.night) == movedBound
+                && Resemblance.of(one.night, two.night)
+                        .filter(related)
+                        .filter(certain ? Resemblance::isCertainWhateverIsChosen : Resemblance::outweighsVariables)
+                        .isPresent();
+        Sign sign = certain && !movedBound && isOneDaysEvents(rival, rows) ? Sign.RELABELLED : Sign.OTHER_LABEL;
+        // A surcharge on some of the events is due with whatever events come next.
+        Stream<Rival> precedents = precedents(
+                rival, related.and(theirs -> movedBound || theirs.likeness().isAtLeastAsAlikeAs(Likeness.CHANGED)));
+        boolean due = (sign == Sign.OTHER_LABEL && isDue(rival, precedents, alike)) || areUsualLabels(rival, alike);
         return Optional.of(sign).filter(_ -> !due);
     }
 

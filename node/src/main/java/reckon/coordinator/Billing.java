@@ -97,8 +97,9 @@ final class Billing {
                 new Night.Bounds(
                         hashOf(constants.lower()),
                         hashOf(constants.upper()),
-                        hashOf(constants.unseen()),
-                        hashOf(constants.rest())));
+                        hashOf(constants.rest()),
+                        hashOf(constants.hidden().keySet()),
+                        hashOf(constants.hidden())));
     }
 
     private static Pipeline tellingItsDay(Planning planning) {

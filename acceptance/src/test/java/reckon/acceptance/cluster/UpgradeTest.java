@@ -160,7 +160,11 @@ class UpgradeTest {
         Files.writeString(
                 Files.createDirectory(cluster.input().resolve("day=corrected")).resolve("depot.csv"),
                 Files.readString(cluster.input().resolve("day=3/depot.csv")).replace(",3,0", ",7,0"));
-        // The retired night would be a doubt of its own.
+        // The retired night is a doubt of its own.
+        assertThat(cluster.run("corrected", sql("invoices"), "--set", "day=corrected")
+                        .expect(2)
+                        .err())
+                .contains("already billed");
         Reckon.Result corrected =
                 cluster.run("corrected", sql("invoices"), "--set", "day=corrected", "--replaces", "night-1");
         assertThat(corrected.expect(2).err()).contains("key 'night-3'", "--again this once");

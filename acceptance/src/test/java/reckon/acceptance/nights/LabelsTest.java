@@ -220,15 +220,45 @@ class LabelsTest {
     }
 
     @Test
-    void andAgainstACopyOfALaterNightWhoseIdsStartAgain() {
-        String sql = numbered("SELECT *, getvariable('by') AS operator FROM 'orders.parquet'");
-        String orders = "SELECT range AS id, range * %d.5 AS amount, DATE '2027-01-0%<d' AS day FROM range(100)";
-        office.write("orders.parquet", orders.formatted(1));
-        office.publish("monday", sql, set("", "ann"));
-        office.publish("copy", sql, with(set("", "bob"), "again", true));
-        office.write("orders.parquet", orders.formatted(2));
-        office.publish("first", sql, set("", "cy"));
-        office.assertBilled(sql, set("", "di"));
+    void aDailyFeeOnAListThatIsCountedAnewNeedsAgainOnce() {
+        String sql = numbered("SELECT *, getvariable('day') AS day FROM 'stock.parquet'");
+        String stock = "SELECT range AS id, range * %d.5 AS amount, DATE '2027-01-0%<d' AS counted FROM range(100)";
+        for (int day = 1; day <= 4; day++) {
+            office.write("stock.parquet", stock.formatted(day < 3 ? 1 : 3));
+            office.publish("night" + day, sql, with(set("2027-01-0" + day, ""), "again", day == 2));
+        }
+    }
+
+    @Test
+    void twoPipelinesOverPartsOfANightAreNoPrecedentForARerun() {
+        office.publish("first", deduplicated("customer % 2 = 0"), set("2027-01-04", "1"));
+        office.publish("odd", deduplicated("customer % 2 = 1"), set("2027-01-04", "2"));
+        office.write(
+                "events/depot-0.parquet", "SELECT * REPLACE (weight + 1 AS weight) FROM (" + events(0, 2000) + ")");
+        office.assertBilled(
+                deduplicated("customer % 2 = 0").replace("events/*", "events/depot-0"), set("2027-01-04", "3"));
+    }
+
+    @Test
+    void aSurchargeOnSomeOfEachNightsEventsNeedsAgainOnceAndARerunIsStillRefused() {
+        for (int day = 4; day <= 5; day++) {
+            office.write("events/depot-0.parquet", events(86_400L * (day - 4), 86_400L * (day - 4) + 400));
+            String date = "2027-01-0" + day;
+            String freight = deduplicated("true").replace("events/*", "events/depot-0");
+            office.publish("freight" + day, freight, set(date, "a" + day));
+            String large = freight.replace("true", "weight > 4");
+            office.publish("large" + day, large, with(set(date, "b" + day), "again", day == 4));
+            assertThat(office.refusal("rerun", freight, set(date, "c" + day))).contains("already billed");
+        }
+    }
+
+    @Test
+    void aCheckHidesNoWindowThatPassesTheSameRows() {
+        String sql = "FROM 'events/*.parquet' WHERE id IS NULL OR weight IS NULL;"
+                + numbered("FROM 'events/*.parquet' WHERE seen BETWEEN $day - INTERVAL 30 DAY AND $day")
+                        .replace("$day", "getvariable('day')::TIMESTAMP");
+        office.publish("first", sql, set("2027-01-05", ""));
+        office.assertBilled(sql, set("2027-01-06", ""));
     }
 
     @Test
@@ -288,6 +318,12 @@ class LabelsTest {
         office.deliver(2000);
         office.publish("night2", BILLING);
         office.assertBilled(rollUp, set("2027-01", "bob"));
+    }
+
+    private static String deduplicated(String filter) {
+        return numbered("""
+                SELECT id, weight, getvariable('day') AS day, getvariable('by') AS run
+                FROM (SELECT DISTINCT ON (id) * FROM 'events/*.parquet' ORDER BY id, seen) WHERE\s""" + filter);
     }
 
     private static Object[] with(Object[] fields, String name, Object value) {

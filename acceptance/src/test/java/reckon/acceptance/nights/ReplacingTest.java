@@ -110,6 +110,19 @@ class ReplacingTest {
                 .contains("other rows", "--again");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", TIMESTAMP '2027-01-0%<d 03:00' AS seen"})
+    void andTheNextNightsReadingsThoughTheKeyContinuesTheRuns(String time) {
+        String sql = numbered("SELECT *, getvariable('day') AS day FROM 'readings.parquet'");
+        String readings = "SELECT range AS id, range * %d.5 AS used" + time + " FROM range(100)";
+        office.write("readings.parquet", readings.formatted(4));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.write("readings.parquet", readings.formatted(5));
+        assertThat(office.refusal(
+                        "first-b", sql, "variables", Map.of("day", "2027-01-05"), "replaces", office.key("first")))
+                .contains("another date");
+    }
+
     @Test
     void toInsistOnThatBillsNoOtherRunsRowsAgain() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");

@@ -192,6 +192,20 @@ class UndecidableNightsTest {
                 office.submit("second", sql, "variables", Map.of("by", "bob")));
     }
 
+    @Test
+    void norACopyOfALaterNightWhoseIdsStartAgain() {
+        String sql = numbered("SELECT *, getvariable('by') AS operator FROM 'orders.parquet'");
+        String orders = "SELECT range AS id, range * %d.5 AS amount, DATE '2027-01-0%<d' AS day FROM range(100)";
+        office.write("orders.parquet", orders.formatted(1));
+        office.publish("monday", sql, "variables", Map.of("by", "ann"));
+        office.publish("copy", sql, "variables", Map.of("by", "bob"), "again", true);
+        office.write("orders.parquet", orders.formatted(2));
+        office.publish("first", sql, "variables", Map.of("by", "cy"));
+        isBilledAgain(
+                "it passes for a fee on a list that was counted anew",
+                office.submit("second", sql, "variables", Map.of("by", "di")));
+    }
+
     private static void isBilledAgain(String bug, JsonNode run) {
         assertThat(run.path("state").asString("").equals("published")
                         || run.path("error").asString("").contains("already billed"))

@@ -195,6 +195,14 @@ final class Week {
             story.add("fees again");
             refusal = refusalOf(desk.submit("other-" + submissions++, sql, Map.of("variables", month, "again", true)));
         }
+        if (!due) {
+            Matcher advice = ADVICE.matcher(refusalOf(desk.submit("other-" + submissions++, sql, fields))
+                    .orElse(""));
+            refusal = advice.find()
+                    ? refusalOf(desk.submit(
+                            "other-" + submissions++, sql, Map.of("variables", month, "replaces", advice.group(1))))
+                    : Optional.of("the same roll-up was not told to replace the first");
+        }
         refusal.ifPresent(error -> faults.add("other pipeline refused: " + error));
         if (refusalOf(desk.submit("other-" + submissions++, sql.replace("AS number,", "AS number, 1 AS edit,"), fields))
                 .isEmpty()) {

@@ -83,17 +83,20 @@ public record Night(
                 return !unsampled.equals(other.unsampled);
             }
             boolean moved = !bounds.lower.equals(theirs.lower) && !(sameInput && bounds.upper.equals(theirs.upper));
-            return !bounds.rest.equals(theirs.rest) || (moved && !bounds.unseen.equals(theirs.unseen));
+            return !bounds.rest.equals(theirs.rest)
+                    || (moved && !unsampled.equals(other.unsampled))
+                    || (bounds.equalColumns.equals(theirs.equalColumns)
+                            && !bounds.equalValues.equals(theirs.equalValues));
         }
     }
 
     /**
      * Hashes of the constants that are least and greatest values in a filter, whether sampled or not.
      *
-     * @param unseen of the unsampled constants, and those of a scan beside which another passes other rows to the sample
-     * @param rest of the unseen ones that are no bounds
+     * @param rest of the unsampled constants that are no bounds
+     * @param equalColumns of those that one scan tests for a value, while another adds all rows to the sample
      */
-    public record Bounds(String lower, String upper, String unseen, String rest) {}
+    public record Bounds(String lower, String upper, String rest, String equalColumns, String equalValues) {}
 
     public Night {
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
@@ -233,6 +236,11 @@ public record Night(
                         && other.filters != null
                         && !(filters.all.equals(other.filters.all)
                                 && filters.unsampled.equals(other.filters.unsampled)));
+    }
+
+    /** Whether a filter that no sample shows has other constants. */
+    public boolean filtersUnseenOtherwiseThan(Night other) {
+        return filters != null && other.filters != null && !filters.unsampled.equals(other.filters.unsampled);
     }
 
     /** Whether the two are known to take the same rows of a file that both read, whatever their variables. */

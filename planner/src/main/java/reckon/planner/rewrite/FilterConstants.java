@@ -1,5 +1,6 @@
 package reckon.planner.rewrite;
 
+import static reckon.plan.Expr.Comparison.EQUAL;
 import static reckon.plan.Expr.Comparison.GREATER;
 import static reckon.plan.Expr.Comparison.GREATER_OR_EQUAL;
 import static reckon.plan.Expr.Comparison.LESS;
@@ -12,11 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -38,7 +40,7 @@ public final class FilterConstants {
     private final SortedSet<String> lower = new TreeSet<>();
     private final SortedSet<String> upper = new TreeSet<>();
     private final SortedSet<String> rest = new TreeSet<>();
-    private final SortedSet<String> hidden = new TreeSet<>();
+    private final SortedMap<String, SortedSet<String>> hidden = new TreeMap<>();
 
     /** @param areOneSource whether the scans of two sources, or of one, add the rows that pass to one sample */
     public FilterConstants(Pipeline rewritten, BiPredicate<Integer, Integer> areOneSource) {
@@ -62,13 +64,19 @@ public final class FilterConstants {
                     && filter.operators()
                             .anyMatch(own ->
                                     own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
-            Set<String> constants = in(filter.predicate());
-            long filtered = sampledFiltersAmong(operators).stream()
-                    .filter(other -> other.operators().anyMatch(ofItsSource)
-                            && in(other.predicate()).containsAll(constants))
-                    .count();
-            if (filtered < operators.stream().filter(ofItsSource).count()) {
-                test(filter.predicate(), hidden, true);
+            for (Expr term : filter.predicate().conjuncts()) {
+                Set<String> values = in(term);
+                long filtered = sampledFiltersAmong(operators).stream()
+                        .filter(other -> other.operators().anyMatch(ofItsSource)
+                                && in(other.predicate()).containsAll(values))
+                        .count();
+                if (term instanceof Expr.Compare compare
+                        && compare.comparison() == EQUAL
+                        && filtered < operators.stream().filter(ofItsSource).count()) {
+                    term.reads()
+                            .forEach(column -> hidden.computeIfAbsent(column.name(), _ -> new TreeSet<>())
+                                    .addAll(values));
+                }
             }
         }
     }
@@ -114,15 +122,12 @@ public final class FilterConstants {
         return List.copyOf(upper);
     }
 
-    /** The unsampled ones, and those whose effect another scan of their source hides. */
-    public List<String> unseen() {
-        return Stream.concat(unsampled.stream(), hidden.stream())
-                .distinct()
-                .sorted()
-                .toList();
+    /** The values that columns must equal, where another scan of their source hides the effect. */
+    public SortedMap<String, SortedSet<String>> hidden() {
+        return hidden;
     }
 
-    /** The unseen ones that choose in any other way than as a bound. */
+    /** The unsampled ones that choose in any other way than as a bound. */
     public List<String> rest() {
         return List.copyOf(rest);
     }
@@ -159,14 +164,10 @@ public final class FilterConstants {
     }
 
     private void test(Expr predicate, boolean sampled) {
-        test(predicate, sampled ? all : unsampled, !sampled);
-    }
-
-    private void test(Expr predicate, Set<String> kind, boolean unseen) {
-        kind.addAll(in(predicate));
+        (sampled ? all : unsampled).addAll(in(predicate));
         for (Expr term : predicate.conjuncts()) {
             SortedSet<String> others = in(term instanceof Expr.Compare compare ? withoutBound(compare) : term);
-            rest.addAll(unseen ? others : List.of());
+            rest.addAll(sampled ? List.of() : others);
         }
     }
 
