@@ -286,6 +286,25 @@ class KnownInputIssuesTest {
     }
 
     @Test
+    void aRecordOfWordsBelowABlankLineIsRead() throws IOException {
+        write("a.csv", "Code,Name/A1,Kiel/A2,Ulm//Other,Bonn/A3,Ulm/");
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Throwable failure = catchThrowable(() -> scan(Binder.bind(
+                            "a.sql",
+                            "CREATE TABLE t AS FROM read_csv('a.csv')",
+                            new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
+                            catalog::pin)
+                    .sources()
+                    .getFirst()));
+            assertThat(Optional.ofNullable(failure).stream())
+                    .allMatch(refusal -> refusal.toString().contains("second table"));
+            ExpectedToFail.because(
+                    "it has the form of a second header",
+                    () -> assertThat(failure).isNull());
+        }
+    }
+
+    @Test
     void aPriceWithFewerDecimalsThanTheSamplesCanBeGroupedBy() throws IOException {
         for (int depot = 10; depot < 50; depot++) {
             write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");

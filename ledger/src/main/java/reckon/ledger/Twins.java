@@ -91,7 +91,7 @@ final class Twins {
                 .map(_ ->
                         ("Rows of this night are already billed: it would write rows that published/%s has. The pipeline"
                                         + " means to leave those out, and misses them. Widen its window of dates, or look them up by the"
-                                        + " very values that it writes, and by IS NOT DISTINCT FROM where one can be NULL. To bill the same rows a second time, give --again.")
+                                        + " very values that it writes, none of them NULL. To bill the same rows a second time, give --again.")
                                 .formatted(String.join(", published/", night.leavesOut())));
     }
 

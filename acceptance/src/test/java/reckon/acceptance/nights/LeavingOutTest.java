@@ -224,6 +224,18 @@ class LeavingOutTest {
                 .hasSize(2000);
     }
 
+    @Test
+    void norIsOneThatOnlyItsOtherColumnsTellFromAnEarlierOne() {
+        String sql = numbered("""
+                FROM (SELECT 1::BIGINT AS depot, if(id % 100 = 0, NULL, id) AS id, seen FROM 'events/*.parquet')
+                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {depot: 'BIGINT', id: 'BIGINT'}) USING (depot, id)""");
+        office.publish("first", sql);
+        office.deliver(2000);
+        office.publish("second", sql);
+        office.write("events/late.parquet", events(4001, 4003));
+        assertThat(office.refusal("late", sql)).contains("misses", "NULL");
+    }
+
     /** Fees that are due again look just like events that are sent again. */
     @Test
     void aRowThatIsBilledAgainOnceItsBillIsOutOfTheWindowNeedsAgainOnce() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -41,9 +42,9 @@ public final class BilledAgain {
     private final Lookups lookups;
     /** Whether the table's rows were compared with earlier amounts: a row that was found may then well be billed again. */
     private final boolean isCompared;
-    /** The fields that the lookups test, with their types. */
-    private final Map<String, Type> tested = new LinkedHashMap<>();
-    /** The table's columns for those. */
+    /** The source's fields, with their types. */
+    private final Map<String, Type> types = new LinkedHashMap<>();
+    /** The table's columns for those, but for its numbers. */
     private final Map<String, Column> written = new HashMap<>();
 
     private BilledAgain(Pipeline pipeline, Step table, int source, LeavesOutBilled.Proof proof) {
@@ -56,12 +57,10 @@ public final class BilledAgain {
                         proof.compared().getOrDefault(step.name(), Set.of()).contains(source));
         List<String> numbered = NumberedColumns.of(pipeline).getOrDefault(table.name(), List.of());
         for (var field : pipeline.sources().get(source).fields()) {
-            if (lookups.tests(field.name())) {
-                tested.put(field.name(), field.type());
-                table.body().columns().stream()
-                        .filter(own -> own.name().equalsIgnoreCase(field.name()) && !numbered.contains(own.name()))
-                        .forEach(own -> written.put(field.name(), own));
-            }
+            types.put(field.name(), field.type());
+            table.body().columns().stream()
+                    .filter(own -> own.name().equalsIgnoreCase(field.name()) && !numbered.contains(own.name()))
+                    .forEach(own -> written.put(field.name(), own));
         }
     }
 
@@ -80,9 +79,10 @@ public final class BilledAgain {
                 if (hasTable.test(source, table.name())
                         && bound.sources().get(source).rows() > 0) {
                     BilledAgain check = new BilledAgain(bound, table, source, proof);
-                    check.count(Set.of(), columns).ifPresent(repeats::add);
+                    check.missed(Set.of(), columns).ifPresent(repeats::add);
+                    check.unmatchable(columns).ifPresent(repeats::add);
                     if (!check.datesOfBilling().isEmpty()) {
-                        check.count(check.datesOfBilling(), columns).ifPresent(redated::add);
+                        check.missed(check.datesOfBilling(), columns).ifPresent(redated::add);
                     }
                 }
             }
@@ -126,17 +126,53 @@ public final class BilledAgain {
                 .collect(toSet());
     }
 
-    /** @param ignored the fields in which a repeat may differ */
-    private Optional<Rel> count(Set<String> ignored, ColumnFactory columns) {
-        if (lookups.keyFields().isEmpty() || written.size() < tested.size()) {
+    /**
+     * Counts the repeats of rows with a whole key, which a lookup should have found.
+     *
+     * @param ignored the fields in which a repeat may differ
+     */
+    private Optional<Rel> missed(Set<String> ignored, ColumnFactory columns) {
+        Map<String, Column> fields = scanOf(lookups::tests, columns);
+        if (lookups.keyFields().isEmpty() || !written.keySet().containsAll(fields.keySet())) {
             return Optional.empty();
         }
+        Expr hasKey = new Expr.Not(Expr.or(nullTests(fields, lookups.keyFields())));
+        Optional<Expr> missable = isCompared || lookups.searchesAllFor(written)
+                ? lookups.hidden(name -> Objects.requireNonNull(fields.get(name)))
+                        .map(hidden -> Expr.and(List.of(hasKey, hidden)))
+                : Optional.of(hasKey);
+        return missable.map(test -> count(fields, test, ignored, columns));
+    }
+
+    /** Counts the repeats of rows with a NULL in part of their key. Only all that the input says of two such rows tells them apart. */
+    private Optional<Rel> unmatchable(ColumnFactory columns) {
+        if (lookups.partsOfKeys().isEmpty() || !written.keySet().containsAll(lookups.keyFields())) {
+            return Optional.empty();
+        }
+        Map<String, Column> fields = scanOf(
+                name -> lookups.keyFields().contains(name)
+                        || Optional.ofNullable(written.get(name))
+                                .filter(own -> own.type().children().isEmpty()
+                                        && own.type().equals(types.get(name))
+                                        && !lookups.isConstant(own))
+                                .isPresent(),
+                columns);
+        Expr test = Expr.and(List.of(
+                Expr.or(nullTests(fields, lookups.partsOfKeys())),
+                new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())))));
+        return Optional.of(count(fields, test, Set.of(), columns));
+    }
+
+    private Map<String, Column> scanOf(Predicate<String> wanted, ColumnFactory columns) {
         Map<String, Column> fields = new LinkedHashMap<>();
-        tested.forEach((name, type) -> fields.put(name, columns.create(name, type)));
-        List<Expr> missable = missable(fields);
-        if (missable.isEmpty()) {
-            return Optional.empty();
-        }
+        types.keySet().stream()
+                .filter(wanted)
+                .forEach(name -> fields.put(name, columns.create(name, Objects.requireNonNull(types.get(name)))));
+        return fields;
+    }
+
+    /** Of the table's rows that equal an earlier one which passes the test. */
+    private Rel count(Map<String, Column> fields, Expr test, Set<String> ignored, ColumnFactory columns) {
         List<Column> origins = table.body().columns();
         List<Column> read = Lists.map(origins, columns::copy);
         List<Assignment> cast = new ArrayList<>();
@@ -151,30 +187,15 @@ public final class BilledAgain {
                     value, own.type().equals(field.type()) ? own.ref() : new Expr.Cast(own.ref(), field.type(), true)));
             equal.add(new Rel.JoinKey(value, field, true));
         }
-        // Nothing says that two rows without any key are the same.
-        Expr hasKey = new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())));
         Rel both = new Rel.Join(
                 Rel.JoinKind.SEMI,
                 new Rel.Project(new Rel.Read(table.name(), read, origins), cast),
-                new Rel.Filter(
-                        new Rel.Scan(source, List.copyOf(fields.values())),
-                        missable.contains(Expr.Literal.TRUE) ? hasKey : Expr.and(List.of(hasKey, Expr.or(missable)))),
+                new Rel.Filter(new Rel.Scan(source, List.copyOf(fields.values())), test),
                 equal,
                 Expr.Literal.TRUE,
                 null);
-        return Optional.of(new Rel.Aggregate(
-                both, List.of(), List.of(AggregateCall.of(columns.create("repeats", Type.BIGINT), "count_star"))));
-    }
-
-    /** Tests for the earlier rows which the table can repeat, but only if a lookup has missed them. */
-    private List<Expr> missable(Map<String, Column> fields) {
-        if (!isCompared && !lookups.searchesAllFor(written)) {
-            return List.of(Expr.Literal.TRUE);
-        }
-        return Lists.join(
-                lookups.hidden(name -> Objects.requireNonNull(fields.get(name))).stream()
-                        .toList(),
-                nullTests(fields, lookups.partsOfKeys()));
+        return new Rel.Aggregate(
+                both, List.of(), List.of(AggregateCall.of(columns.create("repeats", Type.BIGINT), "count_star")));
     }
 
     private static List<Expr> nullTests(Map<String, Column> fields, Set<String> names) {
