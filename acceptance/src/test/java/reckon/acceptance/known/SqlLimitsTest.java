@@ -2,10 +2,12 @@ package reckon.acceptance.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,17 @@ class SqlLimitsTest {
         List<String> rows = rows(query);
         ExpectedToFail.because(
                 "a result differs from DuckDB 1.5.1", () -> assertThat(rows).containsExactly(released));
+    }
+
+    @Test
+    void aConstantFormulaAfterAnUnpaddedNumberIsNoCheckDigit() {
+        String sql = START + """
+                CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n FROM t WHERE i < 3;
+                CREATE TABLE result AS SELECT n::VARCHAR || (n - n + 5)::VARCHAR AS no FROM numbered""";
+        Throwable failure = catchThrowable(() -> engine.run(sql, InProcess.OPTIONS));
+        assertThat(Optional.ofNullable(failure).stream())
+                .allMatch(refusal -> refusal.toString().contains("would have a gap"));
+        ExpectedToFail.because("it is published", () -> assertThat(failure).isNotNull());
     }
 
     @Test
