@@ -4,8 +4,10 @@
 
 **Cause.** Each leader that cannot write hands over after 15 s, and `output`, which reads every byte, started anew under the next.
 
-**Fix.** Reads that began within those 15 s end before the handover. Later ones do not put it off, and are in time under the next leader.
+**Fix.** Once the leadership has come back to a coordinator that still cannot write, and no run is open, reads that began within those 15 s end before the handover. Later ones do not put it off, and are in time under the next leader.
 
-**Cost.** If only this leader cannot write, runs wait for as long as that read takes. A store whose writes hang still changes leaders, since its reads may hang too.
+**Tried first.** Every such leader waited for its reads. A second tester (a model) showed that one which alone could not write then stayed in office until tonight's run had failed.
+
+**Left.** `output` takes one round of leaders longer. With a run open it still starts anew, until that is cancelled. A store whose writes hang still changes leaders, since its reads may hang too.
 
 **Test.** `HandOverClockTest` holds the rule. It was written with the fix; the tester's case was rerun on real processes.

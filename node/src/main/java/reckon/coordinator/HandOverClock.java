@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * When a leader whose warehouse fails should hand over. A client's read of a whole run would start anew under each leader
- * while none can write, so the reads that began in time are let end first. Later ones cannot put it off. Safe for any thread.
+ * while none can write, so the reads that began in time may be let end first. Later ones cannot put it off. Safe for any thread.
  */
 final class HandOverClock {
     private final Duration patience;
@@ -25,9 +25,10 @@ final class HandOverClock {
         dueNanos = clockNanos.getAsLong() + patience.toNanos();
     }
 
-    synchronized boolean isDue() {
+    /** @param mayWait whether no other coordinator is likely to do better, and no run can fail meanwhile */
+    synchronized boolean isDue(boolean mayWait) {
         return clockNanos.getAsLong() - dueNanos > 0
-                && readsSinceNanos.stream().allMatch(since -> since - dueNanos > 0);
+                && (!mayWait || readsSinceNanos.stream().allMatch(since -> since - dueNanos > 0));
     }
 
     void reading(Runnable read) {

@@ -17,9 +17,13 @@ import reckon.raft.ReplicatedLedger;
 final class Majority {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    /** For the leadership to pass through five coordinators whose warehouse fails. */
+    private static final Duration LONGEST_ROUND = Duration.ofMinutes(2);
+
     private final String self;
     private final ReplicatedLedger ledger;
     private long nextOfferNanos = System.nanoTime();
+    private volatile long roundEndsNanos = System.nanoTime();
 
     Majority(String self, ReplicatedLedger ledger) {
         this.self = self;
@@ -36,6 +40,16 @@ final class Majority {
             nextOfferNanos = System.nanoTime() + pause.toNanos();
             var _ = ledger.handOver();
         }
+    }
+
+    void handOverForItsWarehouse() {
+        roundEndsNanos = System.nanoTime() + LONGEST_ROUND.toNanos();
+        var _ = ledger.handOver();
+    }
+
+    /** At the start of a term this shows that the others have done no better. */
+    boolean hasJustHandedOver() {
+        return System.nanoTime() - roundEndsNanos < 0;
     }
 
     /** What this member has applied, which may be stale. */

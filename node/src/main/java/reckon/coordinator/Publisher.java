@@ -69,6 +69,7 @@ final class Publisher implements AutoCloseable {
     private volatile @Nullable LostFiles lostFiles;
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
+    private volatile boolean hasComeRound;
     private long nextLookNanos = System.nanoTime();
 
     Publisher(Services services, long term) {
@@ -76,6 +77,7 @@ final class Publisher implements AutoCloseable {
         warehouse = services.warehouse();
         changes = services.changes();
         this.term = term;
+        hasComeRound = majority.hasJustHandedOver();
         missingRuns = new MissingRuns();
         custody = new Custody(services, missingRuns, term);
         housekeeping = new Housekeeping(services, custody);
@@ -412,6 +414,7 @@ final class Publisher implements AutoCloseable {
                 custody.requireWritable();
             }
             trouble = null;
+            hasComeRound = false;
             handOver.reset();
         }
     }
@@ -472,9 +475,9 @@ final class Publisher implements AutoCloseable {
         }
         trouble = "the warehouse fails: " + failure.getMessage();
         changes.signal();
-        if (handOver.isDue()) {
+        if (handOver.isDue(hasComeRound && majority.read(LedgerView::undecided).isEmpty())) {
             handOver.reset();
-            var _ = majority.ledger().handOver();
+            majority.handOverForItsWarehouse();
         }
     }
 

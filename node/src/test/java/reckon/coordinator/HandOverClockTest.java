@@ -13,13 +13,14 @@ class HandOverClockTest {
     @Test
     void aReadThatBeganInTimeEndsFirstAndALaterOneDoesNot() {
         now.set(10);
-        assertThat(clock.isDue()).isFalse();
+        assertThat(clock.isDue(true)).isFalse();
         clock.reading(() -> {
             now.set(100);
-            assertThat(clock.isDue()).isFalse();
+            assertThat(clock.isDue(false)).isTrue();
+            assertThat(clock.isDue(true)).isFalse();
         });
-        clock.reading(() -> assertThat(clock.isDue()).isTrue());
+        clock.reading(() -> assertThat(clock.isDue(true)).isTrue());
         clock.reset();
-        assertThat(clock.isDue()).isFalse();
+        assertThat(clock.isDue(true)).isFalse();
     }
 }
