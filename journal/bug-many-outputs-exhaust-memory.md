@@ -8,6 +8,8 @@
 
 **Fix.** Four reads of whole runs go on at once. Requests that wait for the same run share a read, which begins after they have asked, so none gets an older verdict.
 
-**Cost.** The output of a small run can wait behind four large ones.
+At first one run could take all four places, and a second tester (a model) saw a small run wait for them. Each run now has one read at a time.
+
+**Cost.** The output of a small run can wait behind four different large ones. A request can wait for a read of its run that has begun, and so take twice as long.
 
 **Test.** `SharedReadsTest` holds the rule. It was written with the fix; the tester's case was rerun on real processes.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SharedReadsTest {
     @Test
     void thoseWhoWaitShareOneReadThatBeginsAfterTheyHaveAsked() throws InterruptedException {
-        SharedReads reads = new SharedReads(1);
+        SharedReads reads = new SharedReads(2);
         AtomicInteger begun = new AtomicInteger();
         CompletableFuture<Boolean> store = new CompletableFuture<>();
         Thread early = Thread.ofPlatform()
@@ -34,6 +34,7 @@ class SharedReadsTest {
                 .toList();
         Keeper.await(() -> clients.stream().allMatch(client -> client.getState() == Thread.State.WAITING));
         assertThat(begun).hasValue(1);
+        reads.perform("another", () -> {});
         store.complete(true);
         early.join();
         for (Thread client : clients) {
