@@ -11,3 +11,11 @@ A width kept in the plan lost on paper: branches of a `CASE` can differ, and whe
 
 Whether an unmarked number ends its text is still read from its digits. So `no || '5'` passes for number 7 if `no` is `'2027-' || n` from an earlier view. The run passes only if that holds for all of its numbers.
 Any formula on the number counts as its check digits, even one that is always 5.
+
+## What the fix refused at first
+
+An independent tester (a model) found four sound forms that 0.6.0 had published.
+
+- `('0104' || lpad(n, 5, '0') || depot)::BIGINT` failed from January to September: any lost leading zero counted as the number's padding. A third mark now says that other digits stand before that.
+- `printf('%06d%*.2f', ...)` failed, since the later field was formatted alone without its width.
+- Padding by `CASE`, or by `substr` from a place that is made from the number, now counts as a fixed width. Nothing checks that the number fits that one.

@@ -31,7 +31,7 @@ record Formats(String function, List<Expr> arguments, ShownNumbers numbers) {
     /** @param position of its argument, from 1 */
     private record Field(int position, String form, int start, int end) {
         boolean takesWidthFromArgument() {
-            return form.contains("{}") || form.matches(".*\\*[hl]*[a-zA-Z]");
+            return form.contains("{") || form.matches(".*\\*(?![<>^]).*");
         }
     }
 
@@ -52,7 +52,8 @@ record Formats(String function, List<Expr> arguments, ShownNumbers numbers) {
                 Shown padded = width(field)
                         .map(width -> Spelling.padded(value, shown, width))
                         .orElse(shown);
-                kept.add(Spelling.followed(value, padded, after(field, fields, format), numbers));
+                Shown placed = Spelling.preceded(padded, before(field, fields, format));
+                kept.add(Spelling.followed(value, placed, after(field, fields, format), numbers));
             }
         }
         return kept.isEmpty() ? Optional.empty() : Optional.of(Shown.merge(kept));
@@ -87,6 +88,16 @@ record Formats(String function, List<Expr> arguments, ShownNumbers numbers) {
                         .findFirst()
                         .map(MatchResult::group)
                         .map(Spelling::literal);
+    }
+
+    /** The value and the text that stand just before a field. */
+    private List<Expr> before(Field field, List<Field> fields, String format) {
+        int index = fields.indexOf(field);
+        if (index == 0) {
+            return List.of(literal(format.substring(0, field.start)));
+        }
+        Field earlier = fields.get(index - 1);
+        return List.of(argument(earlier.position), literal(format.substring(earlier.end, field.start)));
     }
 
     /** The parts of the result that follow a field. */

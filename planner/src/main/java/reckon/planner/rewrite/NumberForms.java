@@ -105,7 +105,11 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
                 .skip(position + 1L)
                 .flatMap(value -> Stream.of(separator, value))
                 .toList();
-        return Spelling.followed(arguments.get(position), padded, after, numbers);
+        List<Expr> before = arguments.stream()
+                .limit(position)
+                .flatMap(value -> Stream.of(value, separator))
+                .toList();
+        return Spelling.followed(arguments.get(position), Spelling.preceded(padded, before), after, numbers);
     }
 
     /** A width such as {@code greatest(6, length(no))} is fixed as far as its constant goes. */
@@ -124,8 +128,12 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
     private Shown tail(Shown shown) {
         String sign = function.equals("right") ? "" : "-";
         Expr length = Expr.call("concat", Type.VARCHAR, Spelling.literal(sign), length(call));
-        return arguments.size() < 2 || numbers.isMadeFromThem(arguments.get(1))
-                ? shown
+        if (arguments.size() < 2) {
+            return shown;
+        }
+        // As in substr('000000' || n, length(n::VARCHAR) + 1).
+        return numbers.isMadeFromThem(arguments.get(1))
+                ? shown.withWidthIf(new Expr.Not(matches(arguments.getFirst(), "^[1-9]")))
                 : shown.withWidthIf(sameText(length, arguments.get(1)));
     }
 

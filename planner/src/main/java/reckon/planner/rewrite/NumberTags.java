@@ -21,6 +21,9 @@ final class NumberTags {
     private static final String STAMP = "split_part(tag, ':', 1)";
     private static final String FIXED_WIDTH = "w";
     private static final String CHECK_DIGITS = "c";
+    /** Other digits stand before its padding, so that stays when leading zeros go. */
+    private static final String PREFIXED = "p";
+
     private static final String IS_MARKED = "regexp_matches(tag, '[" + FIXED_WIDTH + CHECK_DIGITS + "]')";
 
     private NumberTags() {}
@@ -33,7 +36,7 @@ final class NumberTags {
     /** As it was drawn, without stamps and marks. */
     static Expr bare(Expr tag) {
         Expr unstamped = Expr.call("split_part", Type.VARCHAR, tag, text(":"), Expr.bigint(-1));
-        return replaced(withoutWidth(unstamped), text(CHECK_DIGITS), text(""));
+        return Expr.call("translate", Type.VARCHAR, unstamped, text(FIXED_WIDTH + CHECK_DIGITS + PREFIXED), text(""));
     }
 
     static Expr withCheckDigits(Expr tags) {
@@ -41,8 +44,15 @@ final class NumberTags {
     }
 
     static Expr withWidthIf(Expr condition, Expr tags) {
-        return replaced(
-                tags, text(" "), new Expr.Case(List.of(condition), List.of(text(" " + FIXED_WIDTH)), text(" ")));
+        return markedIf(condition, FIXED_WIDTH, tags);
+    }
+
+    static Expr prefixedIf(Expr condition, Expr tags) {
+        return markedIf(condition, PREFIXED, tags);
+    }
+
+    private static Expr markedIf(Expr condition, String mark, Expr tags) {
+        return replaced(tags, text(" "), new Expr.Case(List.of(condition), List.of(text(" " + mark)), text(" ")));
     }
 
     static Expr withoutWidth(Expr tags) {
@@ -139,11 +149,12 @@ final class NumberTags {
         String fewer = "len(regexp_extract_all(given.after, '%1$s')) < len(regexp_extract_all(given.before, '%1$s'))";
         String isUnpadded = "(" + fewer.formatted("0") + " AND " + fewer.formatted("(^|\\D)0") + ") OR "
                 + fewer.formatted("^ +[1-9]");
+        String unpadded = "list_transform(given.tags, lambda tag: CASE WHEN contains(tag, '" + PREFIXED
+                + "') THEN tag ELSE replace(tag, '" + FIXED_WIDTH + "', '') END)";
         Expr marked = sql(
                 let(
                         "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
-                        "replace(" + joined("given.tags") + ", CASE WHEN " + isUnpadded + " THEN '" + FIXED_WIDTH
-                                + "' ELSE '' END, '')"),
+                        joined("CASE WHEN " + isUnpadded + " THEN " + unpadded + " ELSE given.tags END")),
                 Type.VARCHAR,
                 before,
                 after,

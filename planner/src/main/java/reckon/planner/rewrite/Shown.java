@@ -31,6 +31,11 @@ record Shown(Expr tags, Route route, boolean always) {
         return condition.makesChoice() ? this : new Shown(NumberTags.withWidthIf(condition, tags), route, always);
     }
 
+    /** In the rows where digits now stand before the numbers and their padding. */
+    Shown prefixedIf(Expr condition) {
+        return condition.makesChoice() ? this : new Shown(NumberTags.prefixedIf(condition, tags), route, always);
+    }
+
     /** Once the value has become an element of a list. */
     Shown listed(Expr value) {
         return new Shown(NumberTags.stamped(tags, value, route), route.under(Route.ELEMENT), always);

@@ -48,7 +48,10 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
                         .filter(place -> place.column().equals(column))
                         .map(place -> new Shown(tag.ref(), place.route(), true))
                         .toList();
-            case Expr.Case choice -> inBranches(choice.conditions(), choice.results(), choice.otherwise());
+            case Expr.Case choice ->
+                Lists.map(
+                        inBranches(choice.conditions(), choice.results(), choice.otherwise()),
+                        shown -> Spelling.padsByHand(choice, this) ? shown.withWidthIf(Expr.Literal.TRUE) : shown);
             case Expr.Cast cast -> each(cast.input(), shown -> inCast(cast, shown));
             case Expr.Call call ->
                 inCall(call, call.function(), joinsTexts(call) ? joinedTexts(call) : call.arguments());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 
@@ -38,6 +39,33 @@ final class Spelling {
         boolean areZeros = ZEROS.matcher(digits).matches() && (after.size() == 1 || !digits.matches("0+"));
         return shown.narrowed(
                 NumberTags.endedIn(text, next, areZeros ? NumberTags.withoutWidth(shown.tags()) : shown.tags()));
+    }
+
+    /** What a text shows once these values are written before it. */
+    static Shown preceded(Shown shown, List<Expr> preceding) {
+        List<Expr> before = withConstantsJoined(preceding);
+        return before.isEmpty()
+                        || constant(before.getLast())
+                                .filter(text -> text.matches("(?s).*\\D"))
+                                .isPresent()
+                ? shown
+                : shown.prefixedIf(
+                        NumberForms.matches(new Expr.Call("concat", before, Type.VARCHAR, false), "[1-9]\\d*$"));
+    }
+
+    /** As in {@code CASE WHEN n < 10 THEN '0' || n ELSE ... END}. */
+    static boolean padsByHand(Expr.Case choice, ShownNumbers numbers) {
+        return choice.conditions().stream().anyMatch(numbers::isMadeFromThem)
+                && Stream.concat(choice.results().stream(), Stream.of(choice.otherwise()))
+                        .anyMatch(result -> numbers.isReadBy(result) && hasZeros(result));
+    }
+
+    private static boolean hasZeros(Expr text) {
+        return (text.type().equals(Type.VARCHAR)
+                        && constant(text)
+                                .filter(each -> each.matches("(?s)(.*\\D)?0+"))
+                                .isPresent())
+                || text.operands().stream().anyMatch(Spelling::hasZeros);
     }
 
     /** What a text shows once it is filled up to this width. A width of one fills nothing. */
