@@ -6,7 +6,7 @@
 |---|---|---|
 | A correction with a new date of invoice was refused | Any other date was another night | It passes if it would be refused as a second bill, has no new times, and a day of its own or its key names the night |
 | Another depot's run of the same day was replaced, with exit 0 | An equal date counted as proof | Not if another variable differs |
-| The `--again` that a replacement needs also billed another run's rows twice | It ended all checks | There it passes only doubts, and a refusal states both objections |
+| The `--again` that a replacement needs also billed another run's rows twice | It ended all checks | There it passes only doubts and runs that shared rows with the replaced one, and a refusal states both objections |
 | A correction took out a shipment that the next night had left out, unwarned | Only unique columns were ids, and all had to agree | Ids may repeat, and one that is mostly new each night suffices |
 
 **Guessed wrongly.** To let any id suffice refused a sound correction of 30 rows, whose customers were unique too. To accept the same ids under a continued key let the next night's readings replace a night, as a second tester showed.

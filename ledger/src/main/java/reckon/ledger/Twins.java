@@ -9,6 +9,7 @@ import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.RunProfile;
 import reckon.plan.night.Night;
+import reckon.plan.night.Resemblance;
 
 /**
  * Keeps a key to one request, and a night to one key. A run is compared with its rivals: the runs that have not failed,
@@ -62,9 +63,8 @@ final class Twins {
                 .or(() -> Replacements.unlessNothingIsLost(run, night, published));
         if (night.mayOverlap()) {
             // Whoever must insist on a loss has not thereby asked for a second bill.
-            return loss.filter(_ -> !correctsASecondBill(run, published))
-                    .flatMap(_ -> new SecondBills(run, series, published).twin())
-                    .filter(twin -> twin.sign().isCertain())
+            return loss.flatMap(_ -> new SecondBills(run, series, published).twin())
+                    .filter(twin -> twin.sign().isCertain() && !wasBilledTwiceBefore(run, twin, published))
                     .map(twin -> billed(twin.explainToInsisting()));
         }
         List<Run> committed =
@@ -80,10 +80,12 @@ final class Twins {
                 .or(() -> loss);
     }
 
-    private static boolean correctsASecondBill(Run run, PublishedRuns published) {
-        Night first =
-                published.lineFrom(run.profile().replaces()).getLast().profile().night();
-        return first != null && first.mayOverlap();
+    /** Whether the replaced run has rows of the twin too. A loss is only ever found for one that kept a sample. */
+    private static boolean wasBilledTwiceBefore(Run run, Twin twin, PublishedRuns published) {
+        Run replaced = published.lineFrom(run.profile().replaces()).getFirst();
+        return Resemblance.of(SecondBills.nightOf(replaced, published), SecondBills.nightOf(twin.run(), published))
+                .filter(rows -> rows.isCertain() || rows.sharesARow())
+                .isPresent();
     }
 
     private static Optional<String> missedBills(Night night) {

@@ -137,6 +137,17 @@ class ReplacingTest {
     }
 
     @Test
+    void butRowsThatTheReplacedRunSharedWithASecondPipelineMayStay() {
+        office.publish("freight", UNBILLED);
+        office.publish("toll", UNBILLED.replace("billed", "toll"), "again", true);
+        office.deliver(1990);
+        office.publish("tuesday", UNBILLED, "again", true);
+        office.deliver(0);
+        office.write("events/depot-4.parquet", events(1600, 1990));
+        office.publish("freight-b", UNBILLED, "replaces", office.key("freight"), "again", true);
+    }
+
+    @Test
     void aCorrectionMayHaveANewDateOfInvoiceIfItsKeyContinuesTheNights() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('issued') AS issued");
         office.publish("first", sql, "variables", Map.of("issued", "2027-02-01"));
