@@ -13,7 +13,8 @@ run's route, `cancel` and `void` answer 503, so a waiting client carries on afte
 A stray run in the warehouse does not count, or copying one there would end every waiting client. Nor does a forced recovery by itself. The first version counted that, and
 `RepairTest` showed a current ledger falling silent in the middle of `recover`.
 
-**Cost.** A new leader answers these routes only after its first look at the warehouse, or after 5 s if that hangs.
+**Cost.** A new leader answers these routes only after its first look at the warehouse, or after 1.5 s if that takes longer; 5 s in a process that has
+just started. An old ledger is shown from then until the look ends. With 5 s for all, a second tester (a model) saw `status` report no majority while the store was down.
 
 **Left.** [A ledger that cannot see its warehouse](ledger-limits.md#an-old-ledger-that-cannot-see-its-warehouse-shows-what-it-has).
 

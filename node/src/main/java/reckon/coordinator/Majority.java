@@ -22,6 +22,7 @@ final class Majority {
 
     private final String self;
     private final ReplicatedLedger ledger;
+    private final long startedNanos = System.nanoTime();
     private long nextOfferNanos = System.nanoTime();
     private volatile long roundEndsNanos = System.nanoTime();
 
@@ -50,6 +51,10 @@ final class Majority {
     /** At the start of a term this shows that the others have done no better. */
     boolean hasJustHandedOver() {
         return System.nanoTime() - roundEndsNanos < 0;
+    }
+
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - startedNanos);
     }
 
     /** What this member has applied, which may be stale. */

@@ -46,7 +46,14 @@ final class Publisher implements AutoCloseable {
 
     private static final Duration LONGEST_READ = Duration.ofDays(1);
     private static final Duration LONGEST_ENTRY = Duration.ofSeconds(5);
-    private static final Duration LONGEST_FIRST_LOOK = Duration.ofSeconds(5);
+    /** Within the patience of `status`, which must name a store that is down at each new leader. */
+    private static final Duration LONGEST_FIRST_LOOK = Duration.ofMillis(1500);
+
+    /** A process that has just started is slow, and the likeliest to have an old disk. */
+    private static final Duration LONGEST_COLD_LOOK = Duration.ofSeconds(5);
+
+    private static final Duration COLD_FOR = Duration.ofSeconds(15);
+
     /** A client gives a cancellation little more time than this. */
     private static final Duration LONGEST_RECORD = Duration.ofMillis(800);
 
@@ -65,7 +72,7 @@ final class Publisher implements AutoCloseable {
     private final MissingRuns missingRuns;
     private final Custody custody;
     private final long term;
-    private final long sinceNanos = System.nanoTime();
+    private final long firstLookEndsNanos;
     private volatile @Nullable LostFiles lostFiles;
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
@@ -77,6 +84,8 @@ final class Publisher implements AutoCloseable {
         warehouse = services.warehouse();
         changes = services.changes();
         this.term = term;
+        firstLookEndsNanos = System.nanoTime()
+                + (majority.age().compareTo(COLD_FOR) < 0 ? LONGEST_COLD_LOOK : LONGEST_FIRST_LOOK).toNanos();
         hasComeRound = majority.hasJustHandedOver();
         missingRuns = new MissingRuns();
         custody = new Custody(services, missingRuns, term);
@@ -115,7 +124,7 @@ final class Publisher implements AutoCloseable {
     /** Why nothing may be told of runs and series. Blocks for a moment at the start of a term. */
     Optional<String> whyOutdated() {
         var _ = changes.await(
-                LONGEST_FIRST_LOOK.minusNanos(System.nanoTime() - sinceNanos),
+                Duration.ofNanos(firstLookEndsNanos - System.nanoTime()),
                 () -> custody.standing().isPresent() || trouble != null || isClosed());
         if (isClosed()) {
             throw majority.notLeader();
