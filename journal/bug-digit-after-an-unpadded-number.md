@@ -19,3 +19,5 @@ An independent tester (a model) found four sound forms that 0.6.0 had published.
 - `('0104' || lpad(n, 5, '0') || depot)::BIGINT` failed from January to September: any lost leading zero counted as the number's padding. A third mark now says that other digits stand before that.
 - `printf('%06d%*.2f', ...)` failed, since the later field was formatted alone without its width.
 - Padding by `CASE`, or by `substr` from a place that is made from the number, now counts as a fixed width. Nothing checks that the number fits that one.
+
+It also found that 200,000 letters made by 20 nested `replace` took 66 s instead of 3. The text was searched after each placeholder, and now only once it is finished.

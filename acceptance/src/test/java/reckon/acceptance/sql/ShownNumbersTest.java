@@ -197,6 +197,7 @@ class ShownNumbersTest {
                 "-n",
                 "n || '0'",
                 "n || 5",
+                "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', 'x')",
                 "('00' || printf('%06d', n) || '5')::BIGINT",
                 "trim(n::VARCHAR) || '5'",
                 "trim(n::VARCHAR) || k",
@@ -295,6 +296,19 @@ class ShownNumbersTest {
         engine.run("""
                 CREATE TABLE result AS SELECT rtrim(string_agg(n || ',', ''), ',') \
                 FROM (SELECT next_number('INV', i + 1) AS n FROM range(100000) rows(i))""", InProcess.OPTIONS);
+    }
+
+    @Test
+    void aTemplateIsSearchedOnceHoweverManyPlaceholdersItHas() {
+        assertThat(searches(8)).isEqualTo(searches(2));
+    }
+
+    private static int searches(int placeholders) {
+        String text = "replace('{no} {a} {aa}', '{no}', n::VARCHAR)";
+        for (int i = 1; i <= placeholders; i++) {
+            text = "replace(" + text + ", '{" + "a".repeat(i) + "}', k::VARCHAR)";
+        }
+        return engine.plan(pipeline(text), SPREAD).plan().toString().split("regexp_", -1).length;
     }
 
     /** Each series has an even chance of a hash that fits a BIGINT, which DuckDB would compute as it binds. */

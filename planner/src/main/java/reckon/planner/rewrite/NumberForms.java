@@ -144,13 +144,19 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
             Shown placed = shown.onlyIf(compare(Expr.Comparison.NOT_EQUAL, call, arguments.getFirst()));
             return Optional.of(Spelling.followed(given, placed, List.of(afterPlaceholder()), numbers));
         }
-        if (text(arguments.get(1)).filter(sought -> sought.matches("\\D{2,}")).isEmpty()) {
+        if (!fillsPlaceholder(call)) {
             return when(position == 0 && addsNone("0-9"), edited(given, shown));
         }
         Shown kept = unlessNull(others(position), shown);
-        return when(
-                position == 0,
-                numbers.isMadeFromThem(arguments.getLast()) ? kept.withCheckDigits() : stillEnded(given, kept));
+        return when(position == 0, numbers.isMadeFromThem(arguments.getLast()) ? kept.withCheckDigits() : kept);
+    }
+
+    static boolean fillsPlaceholder(Expr value) {
+        return value instanceof Expr.Call replace
+                && replace.function().equals("replace")
+                && text(replace.arguments().get(1))
+                        .filter(sought -> sought.matches("\\D{2,}"))
+                        .isPresent();
     }
 
     private Expr afterPlaceholder() {
@@ -192,11 +198,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
     }
 
     private Shown edited(Expr given, Shown shown) {
-        return stillEnded(given, uncut(given, shown));
-    }
-
-    private Shown stillEnded(Expr given, Shown shown) {
-        return shown.narrowed(NumberTags.stillEnded(given, call, shown.tags()));
+        return shown.narrowed(
+                NumberTags.stillEnded(given, call, uncut(given, shown).tags()));
     }
 
     private Shown unchanged(Expr given, Shown shown) {

@@ -145,7 +145,6 @@ final class NumberTags {
 
     /** For a function that can take out a number's padding, or what stood between it and other digits. */
     static Expr stillEnded(Expr before, Expr after, Expr tags) {
-        String runs = "regexp_replace(' ' || CAST(" + HOLE + " AS VARCHAR) || ' ', '\\D+', ' ', 'g')";
         String fewer = "len(regexp_extract_all(given.after, '%1$s')) < len(regexp_extract_all(given.before, '%1$s'))";
         String isUnpadded = "(" + fewer.formatted("0") + " AND " + fewer.formatted("(^|\\D)0") + ") OR "
                 + fewer.formatted("^ +[1-9]");
@@ -154,11 +153,18 @@ final class NumberTags {
         Expr marked = sql(
                 let(
                         "'before': CAST(" + HOLE + " AS VARCHAR), 'after': CAST(" + HOLE + " AS VARCHAR)",
-                        joined("CASE WHEN " + isUnpadded + " THEN " + unpadded + " ELSE given.tags END")),
+                        joined("CASE WHEN strlen(given.after) = strlen(given.before) THEN given.tags WHEN " + isUnpadded
+                                + " THEN " + unpadded + " ELSE given.tags END")),
                 Type.VARCHAR,
                 before,
                 after,
                 tags);
+        return notJoined(before, after, marked);
+    }
+
+    /** For a function that can only bring other digits up to a number's end. */
+    static Expr notJoined(Expr before, Expr after, Expr tags) {
+        String runs = "regexp_replace(' ' || CAST(" + HOLE + " AS VARCHAR) || ' ', '\\D+', ' ', 'g')";
         String hasEnd = "CASE WHEN " + IS_MARKED + " THEN true ELSE contains(given.after, " + DIGITS + " || ' ') END";
         return sql(
                 let(
@@ -168,7 +174,7 @@ final class NumberTags {
                 Type.VARCHAR,
                 before,
                 after,
-                marked);
+                tags);
     }
 
     /** For a lambda, whose body is not known: what it makes of a number must have the digits, apart from any other. */

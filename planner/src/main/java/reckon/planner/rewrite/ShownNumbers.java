@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
@@ -53,6 +54,7 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
                         inBranches(choice.conditions(), choice.results(), choice.otherwise()),
                         shown -> Spelling.padsByHand(choice, this) ? shown.withWidthIf(Expr.Literal.TRUE) : shown);
             case Expr.Cast cast -> each(cast.input(), shown -> inCast(cast, shown));
+            case Expr.Call call when NumberForms.fillsPlaceholder(call) -> inTemplate(call);
             case Expr.Call call ->
                 inCall(call, call.function(), joinsTexts(call) ? joinedTexts(call) : call.arguments());
             case Expr.Template template -> inCall(template, function(template), template.arguments());
@@ -149,6 +151,35 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
                 yield all;
             }
         };
+    }
+
+    /** Only the finished text is searched for the numbers' ends, however many placeholders are filled. */
+    private List<Shown> inTemplate(Expr.Call filled) {
+        Expr template = filled;
+        while (NumberForms.fillsPlaceholder(template)) {
+            template = template.operands().getFirst();
+        }
+        List<Shown> all = inPlaceholders(filled);
+        if (all.isEmpty()) {
+            return all;
+        }
+        Shown shown = Shown.merge(all);
+        return List.of(
+                filled.makesChoice() ? shown : shown.narrowed(NumberTags.notJoined(template, filled, shown.tags())));
+    }
+
+    private List<Shown> inPlaceholders(Expr text) {
+        if (!NumberForms.fillsPlaceholder(text)) {
+            return in(text);
+        }
+        List<Expr> arguments = text.operands();
+        NumberForms forms = new NumberForms(this, text, "replace", arguments);
+        return Stream.concat(
+                        inPlaceholders(arguments.getFirst()).stream().map(shown -> forms.from(0, shown)),
+                        in(arguments.getLast()).stream().map(shown -> forms.from(2, shown)))
+                .flatMap(Optional::stream)
+                .filter(shown -> !shown.tags().makesChoice())
+                .toList();
     }
 
     /** Whatever a function does to a list, a number whose leaf is still at its route is shown. */
