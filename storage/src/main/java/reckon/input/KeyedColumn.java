@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.text.Normalizer;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -33,9 +34,14 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
             Pattern.compile("\\d\\d?").asMatchPredicate();
     private static final Pattern COMPACT_DATE = Pattern.compile("((?:19|20)\\d\\d)(0[1-9]|1[0-2])([0-3]\\d)");
 
-    /** A date or a month, with its two short parts as groups. */
-    private static final Pattern DATE = Pattern.compile(
-            "(?:19|20)\\d\\d(?:(0[1-9]|1[0-2])([0-3]\\d)?|[-/](\\d\\d)(?:[-/](\\d\\d).*)?)|(\\d\\d)[./](\\d\\d)[./]\\d{4}.*");
+    /** By the name of a key, the dates in which its place is a group. With slashes, day and month can be in either order. */
+    private static final Map<String, Pattern> PARTS_OF_DATES = Map.of(
+            "day",
+            Pattern.compile(
+                    "(?:19|20)\\d\\d(?:[01]\\d(\\d\\d)|[-/]\\d\\d[-/](\\d\\d).*)|(?:(\\d\\d)\\.\\d\\d\\.|(\\d\\d)/(\\d\\d)/)\\d{4}.*"),
+            "month",
+            Pattern.compile(
+                    "(?:19|20)\\d\\d(?:([01]\\d)(?:[0-3]\\d)?|[-/](\\d\\d)(?:[-/].*)?)|(?:\\d\\d\\.(\\d\\d)\\.|(\\d\\d)/(\\d\\d)/)\\d{4}.*"));
 
     /** @param key the folder's value, decoded */
     static Optional<KeyedColumn> of(String name, Type type, String key) {
@@ -48,7 +54,7 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
                         || ((NUMBER.test(key) && NUMBER.test(text))
                                 ? new BigDecimal(key).compareTo(new BigDecimal(text)) == 0
                                 : bare(text).equals(bare))
-                        || isPartOfDate(key, text)
+                        || isPartOfDate(name, key, text)
                         || (text.matches("\\d{4}-\\d\\d.*") && bare(text).startsWith(bare))
                         || TotalsLine.isLabel(text);
             }));
@@ -70,14 +76,17 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
                         key,
                         (values, row) -> !(values instanceof Vector.Longs longs)
                                 || longs.values()[row] == value
-                                || (type.scale() == 0 && isPartOfDate(key, Long.toString(longs.values()[row])))));
+                                || (type.scale() == 0 && isPartOfDate(name, key, Long.toString(longs.values()[row])))));
     }
 
     /** As under {@code year=2027/month=01/day=04}, where the column has the whole date as a text or a number. */
-    private static boolean isPartOfDate(String key, String value) {
-        Matcher date = DATE.matcher(value);
-        return DAY_OR_MONTH.test(key)
-                && date.matches()
+    private static boolean isPartOfDate(String name, String key, String value) {
+        Pattern dates = PARTS_OF_DATES.get(name.toLowerCase(Locale.ROOT));
+        if (dates == null || !DAY_OR_MONTH.test(key)) {
+            return false;
+        }
+        Matcher date = dates.matcher(value);
+        return date.matches()
                 && IntStream.rangeClosed(1, date.groupCount())
                         .mapToObj(date::group)
                         .anyMatch(part -> part != null && Integer.parseInt(part) == Integer.parseInt(key));

@@ -148,19 +148,37 @@ class FoldersTest extends InputFixture {
                 "Koeln~'Köln'~'Ulm'",
                 "20270104~'2027-01-04 late'~'2027-01-05 late'",
                 "20270104~DATE '2027-01-04'~DATE '2027-01-05'",
-                "04~20270104~20270105",
-                "01~202701~202702",
-                "04~'2027-01-04 late'~'2027-01-05 late'",
                 "bad_ems~'Bad Ems'~'Bad Elster'",
                 "2027-01-04~DATE '2027-01-04'~DATE '2027-01-05'"
             })
     void aKeyMustAgreeWithTheStoredColumnOfItsName(String key, String same, String other) throws Exception {
+        mustAgree("k", key, same, other);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '~',
+            quoteCharacter = '"',
+            value = {
+                "day~04~20270104~20270405",
+                "Day~04~'2027-01-04 late'~'2027-04-05 late'",
+                "day~04~'04.01.2027 late'~'05.04.2027 late'",
+                "month~01~202701~202702",
+                "month~01~'2027-01-04 late'~'2027-02-01 late'",
+                "depot~12~12~201912"
+            })
+    void aDayOrAMonthAgreesWithThatPartOfADate(String name, String key, String same, String other) throws Exception {
+        mustAgree(name, key, same, other);
+    }
+
+    private void mustAgree(String name, String key, String same, String other) throws Exception {
+        String folder = name + "=" + key;
         for (String format : List.of(".csv", ".parquet")) {
-            input.copy("FROM (VALUES (" + same + ", 5), (NULL, 6)) t(k, kg)", "k=" + key + "/a" + format);
+            input.copy("FROM (VALUES (" + same + ", 5), (NULL, 6)) t(" + name + ", kg)", folder + "/a" + format);
             assertThat(input.scan(input.pin("*/a" + format))).hasSize(2);
-            input.copy("SELECT " + other + " AS k, 5 AS kg", "k=" + key + "/a" + format);
+            input.copy("SELECT " + other + " AS " + name + ", 5 AS kg", folder + "/a" + format);
             Source source = input.pin("*/a" + format);
-            assertFails(DATA, () -> input.scan(source), "k=" + key + "/a" + format, "hive_partitioning = false");
+            assertFails(DATA, () -> input.scan(source), folder + "/a" + format, "hive_partitioning = false");
             assertThat(input.scan(source, "kg")).containsExactly("5");
             assertThat(input.scan(input.pin("*/a" + format, "hive_partitioning", "false")))
                     .hasSize(1);
@@ -172,7 +190,7 @@ class FoldersTest extends InputFixture {
         for (String row : List.of(
                 "-5 5 no", "1.5 15 no", "7 007 yes", "04 20270104 yes", "04 04.01.2027 yes", "04 05.01.2027 no")) {
             String[] parts = row.split(" ", -1);
-            assertThat(KeyedColumn.of("k", Type.VARCHAR, parts[0])
+            assertThat(KeyedColumn.of("day", Type.VARCHAR, parts[0])
                             .orElseThrow()
                             .agreesWith(Vectors.strings(List.of(parts[1])), 1))
                     .as(row)
