@@ -22,4 +22,4 @@ looked like a filter on a variable.
 
 **Cost.** A pipeline with a key of several columns scans them once more in its earlier tables, for rows with a NULL. That was not timed.
 
-**Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, of which four new cases failed before, and `.norIsANewRowWithANullInItsKey`.
+**Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, of which three new cases failed before, `.norIsARepeatedKeyWithANullUnlessTheInputRepeatsRowsToo` and `.norIsANewRowWithANullInItsKey`.

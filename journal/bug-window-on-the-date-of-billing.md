@@ -10,7 +10,7 @@ very same file again, with exit 0.
 **Why it cannot be decided.** A list of subscriptions with an id, a start date and a fee, under the same SQL, has the same shape, and is due again.
 
 **Fix.** A second hidden output leaves out of the comparison the constant columns that only bound a window. A row there refuses the run, unless a standing run
-that leaves out the same tables had such rows too. So fees need `--again` once. The check now runs under `--again` as well, to record that (`Night.redatesItsBills`).
+that leaves out the same tables had such rows too. So fees need `--again` once. The check now runs under `--again` as well, to record that (`Night.repeats`).
 
 **What lost.** To look for the precedent in the earlier tables, as a key with two dates. It needs no stored field, but monthly fees that are kept for 45 days would
 have been refused every month.

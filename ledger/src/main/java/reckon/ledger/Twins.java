@@ -7,6 +7,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.Lists;
+import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
 import reckon.plan.night.Night;
 import reckon.plan.night.Resemblance;
@@ -74,6 +76,7 @@ final class Twins {
                 .map(twin -> twin.explain(night))
                 .or(() -> missedBills(night))
                 .or(() -> redatedBills(night, published))
+                .or(() -> billsWithoutAKey(run, night, published))
                 .or(() -> formerTwin(run, night, committed, published))
                 .map(why -> billed(
                         why + loss.map(also -> " Also: " + also.message()).orElse("")))
@@ -93,17 +96,17 @@ final class Twins {
                 .map(_ ->
                         ("Rows of this night are already billed: it would write rows that published/%s has. The pipeline"
                                         + " means to leave those out, and misses them. Widen its window of dates, or look them up by the"
-                                        + " very values that it writes, none of them NULL. To bill the same rows a second time, give --again.")
+                                        + " very values that it writes. To bill the same rows a second time, give --again.")
                                 .formatted(String.join(", published/", night.leavesOut())));
     }
 
     /** A run that stands and was told to do the same shows that such rows are due again. */
     private static Optional<String> redatedBills(Night night, PublishedRuns published) {
-        if (night.redatesItsBills() == null
+        if (!night.repeats().contains(Night.Repeat.REDATED)
                 || published.all().stream()
                         .filter(other -> published.replacementOf(other.key()).isEmpty())
                         .flatMap(other -> Stream.ofNullable(other.profile().night()))
-                        .anyMatch(other -> other.redatesItsBills() != null
+                        .anyMatch(other -> other.repeats().contains(Night.Repeat.REDATED)
                                 && other.leavesOut().equals(night.leavesOut()))) {
             return Optional.empty();
         }
@@ -111,6 +114,27 @@ final class Twins {
                 ("Rows of this night are already billed: published/%s has their keys, on dates outside the pipeline's"
                                 + " window. Widen the window. If such rows are due again, as fees are, give --again this once.")
                         .formatted(String.join(", published/", night.leavesOut())));
+    }
+
+    /** Rows with a NULL in their key are new ones as long as all other rows are. */
+    private static Optional<String> billsWithoutAKey(Run run, Night night, PublishedRuns published) {
+        if (!night.repeats().contains(Night.Repeat.WITH_NULL)) {
+            return Optional.empty();
+        }
+        List<PublishedPath> paths = Lists.map(night.leavesOut(), PublishedPath::new);
+        return published.all().reversed().stream()
+                .filter(other -> other.profile().night() != null
+                        && paths.stream()
+                                .anyMatch(path -> published.shows(
+                                        other, path, run.profile().replaces())))
+                .filter(other -> Resemblance.of(night, SecondBills.nightOf(other, published))
+                        .filter(Resemblance::sharesARow)
+                        .isPresent())
+                .findFirst()
+                .map(other ->
+                        ("Rows of this night are already billed, by key '%s', and the pipeline misses those with a NULL in their"
+                                        + " key. Look rows up by values that are never NULL. If all such rows are new, give --again.")
+                                .formatted(other.key()));
     }
 
     /** The leader has compared it with the runs of stored format 1, which kept no samples. */

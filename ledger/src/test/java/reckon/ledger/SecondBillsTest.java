@@ -104,7 +104,7 @@ class SecondBillsTest {
                 List.of(source),
                 List.of(),
                 null,
-                null,
+                List.of(),
                 "");
     }
 

@@ -183,7 +183,7 @@ final class Billing {
                 billed,
                 List.of(),
                 null,
-                null,
+                List.of(),
                 "");
     }
 

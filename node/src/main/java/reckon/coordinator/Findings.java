@@ -1,6 +1,7 @@
 package reckon.coordinator;
 
 import java.util.List;
+import java.util.stream.Stream;
 import reckon.input.TableCopies;
 import reckon.plan.TaskReport;
 import reckon.plan.night.Night;
@@ -12,14 +13,19 @@ final class Findings {
     private Findings() {}
 
     static boolean isTable(String name) {
-        return name.equals(PickedDay.TABLE) || name.equals(BilledAgain.TABLE) || name.equals(BilledAgain.REDATED);
+        return name.equals(PickedDay.TABLE)
+                || name.equals(BilledAgain.TABLE)
+                || Stream.of(Night.Repeat.values()).map(BilledAgain::tableOf).anyMatch(name::equals);
     }
 
     /** It blocks. */
     static Night addTo(Night night, List<TaskReport> reports) {
         Night checked = night.found(
                 !filesOf(BilledAgain.TABLE, reports).isEmpty(),
-                !filesOf(BilledAgain.REDATED, reports).isEmpty());
+                Stream.of(Night.Repeat.values())
+                        .filter(kind ->
+                                !filesOf(BilledAgain.tableOf(kind), reports).isEmpty())
+                        .toList());
         List<TaskReport.OutputFile> picked = filesOf(PickedDay.TABLE, reports);
         if (picked.isEmpty() || night.sources().isEmpty()) {
             return checked;

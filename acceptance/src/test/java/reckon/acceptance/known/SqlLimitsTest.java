@@ -72,6 +72,7 @@ class SqlLimitsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT (if(i = 1, 8.24, -8.93)).median() FROM t WHERE i < 2                      | -0.35
             SELECT parse_dirname('a/b.c', nullif(code, 'none')) IS NULL FROM t WHERE i = 0 | true
+            SELECT substring_grapheme(code, -6, 3) FROM t WHERE i = 0 | non
             SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1   | DECIMAL(18,2)
             """)
     void aResultIsThatOfTheRelease(String query, String released) {

@@ -5,6 +5,7 @@ import static reckon.acceptance.nights.Office.events;
 import static reckon.acceptance.nights.Office.numbered;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -165,7 +166,6 @@ class LeavingOutTest {
                 "id, e.seen FROM $e e LEFT JOIN (FROM $b WHERE seen >= DATE '2027-02-01') b USING (id) GROUP BY ALL HAVING count(b.id) = 0",
                 "id, seen FROM $e e WHERE seen IS DISTINCT FROM (SELECT max(seen) FROM (FROM $b WHERE seen >= DATE '2027-02-01') b WHERE b.id = e.id)",
                 "id, e.seen FROM $e e LEFT JOIN (FROM $b WHERE seen >= DATE '2027-02-01') b USING (id) WHERE b.id IS NULL OR e.seen <> b.seen",
-                "id, seen FROM (SELECT id, if(id < 0, seen, NULL) AS seen FROM $e) ANTI JOIN $b USING (id, seen)",
                 "id + 100000 AS id, seen FROM $e e WHERE e.id NOT IN (SELECT id FROM $b)"
             })
     void andOneWhoseWindowOrKeysMissWhatItBilled(String rows) {
@@ -225,7 +225,7 @@ class LeavingOutTest {
     }
 
     @Test
-    void norIsOneThatOnlyItsOtherColumnsTellFromAnEarlierOne() {
+    void norIsARepeatedKeyWithANullUnlessTheInputRepeatsRowsToo() {
         String sql = numbered("""
                 FROM (SELECT 1::BIGINT AS depot, if(id % 100 = 0, NULL, id) AS id, seen FROM 'events/*.parquet')
                 ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {depot: 'BIGINT', id: 'BIGINT'}) USING (depot, id)""");
@@ -234,6 +234,21 @@ class LeavingOutTest {
         office.publish("second", sql);
         office.write("events/late.parquet", events(4001, 4003));
         assertThat(office.refusal("late", sql)).contains("misses", "NULL");
+    }
+
+    @Test
+    void aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType() {
+        String sql = numbered("""
+                FROM 'orders.parquet' ANTI JOIN
+                read_parquet('published/$own-*/billed/*.parquet', columns = {depot: 'BIGINT', id: 'BIGINT'}) USING (depot, id)""");
+        int night = 0;
+        for (String order : List.of("4711", "'urgent'", "4713", "4714")) {
+            office.write(
+                    "orders.parquet",
+                    "SELECT 1::BIGINT AS depot, range + %d AS id, %s AS po FROM range(50)"
+                            .formatted(50 * night, order));
+            office.publish("night-" + night++, sql);
+        }
     }
 
     /** Fees that are due again look just like events that are sent again. */

@@ -35,7 +35,7 @@ import reckon.plan.Lists;
  * @param sources its largest ones, the largest first
  * @param repeatedFiles those that its samples may miss; the ledger does not keep them
  * @param missesItsBills true if its table repeats rows that it means to leave out, and else null; it is then refused
- * @param redatesItsBills true if it repeats such rows under a later date of billing, and else null
+ * @param repeats the keys of such rows that it repeats, where that need not be a second bill
  * @param input the name of its {@link InputRecord} in the warehouse; empty before the commit, or without input
  */
 public record Night(
@@ -54,7 +54,7 @@ public record Night(
         List<Billed> sources,
         List<RepeatedFile> repeatedFiles,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean missesItsBills,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean redatesItsBills,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Repeat> repeats,
         String input) {
     private static final int HASH_DIGITS = 32;
     private static final String PICKED = "(picked day) ";
@@ -98,7 +98,16 @@ public record Night(
      */
     public record Bounds(String lower, String upper, String rest, String equalColumns, String equalValues) {}
 
+    /** How a key can come again although the pipeline leaves out its bills. */
+    public enum Repeat {
+        /** Under a later date of billing, as fees do. */
+        REDATED,
+        /** With a NULL in it, as different rows may. */
+        WITH_NULL
+    }
+
     public Night {
+        repeats = Objects.requireNonNullElse(repeats, List.of());
         leavesOut = Objects.requireNonNullElse(leavesOut, List.of());
         leftOutBy = Objects.requireNonNullElse(leftOutBy, List.of());
         values = Objects.requireNonNullElse(values, Collections.emptySortedMap());
@@ -147,9 +156,8 @@ public record Night(
     }
 
     /** With what its run has found out about the rows that it means to leave out. */
-    public Night found(boolean misses, boolean redates) {
-        return with(
-                formerDigest, variables, sources, repeatedFiles, misses ? true : null, redates ? true : null, input);
+    public Night found(boolean misses, List<Repeat> keys) {
+        return with(formerDigest, variables, sources, repeatedFiles, misses ? true : null, keys, input);
     }
 
     /** With these sources as its largest. */
@@ -321,7 +329,7 @@ public record Night(
             List<Billed> billed,
             List<RepeatedFile> files,
             String record) {
-        return with(digest, texts, billed, files, missesItsBills, redatesItsBills, record);
+        return with(digest, texts, billed, files, missesItsBills, repeats, record);
     }
 
     private Night with(
@@ -330,7 +338,7 @@ public record Night(
             List<Billed> billed,
             List<RepeatedFile> files,
             @Nullable Boolean misses,
-            @Nullable Boolean redates,
+            List<Repeat> keys,
             String record) {
         return new Night(
                 timeZone,
@@ -348,7 +356,7 @@ public record Night(
                 billed,
                 files,
                 misses,
-                redates,
+                keys,
                 record);
     }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import reckon.plan.AggregateCall;
@@ -24,6 +25,7 @@ import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.night.Night;
 
 /**
  * Makes a pipeline that leaves out its bills tell whether that has worked. It gets one more output, which is never published. That
@@ -33,9 +35,6 @@ import reckon.plan.Type;
 public final class BilledAgain {
     /** No pipeline can give a table this name. */
     public static final String TABLE = "(billed again)";
-
-    /** The like output for rows that differ only in the date of their bill, on which the window lies. Fees do so by design. */
-    public static final String REDATED = "(billed again later)";
 
     private final Step table;
     private final int source;
@@ -72,31 +71,37 @@ public final class BilledAgain {
     public static Pipeline tell(
             Pipeline bound, Pipeline extended, LeavesOutBilled.Proof proof, BiPredicate<Integer, String> hasTable) {
         ColumnFactory columns = new ColumnFactory(extended.nextColumnId());
-        List<Rel> repeats = new ArrayList<>();
-        List<Rel> redated = new ArrayList<>();
+        Map<String, List<Rel>> counts = new LinkedHashMap<>();
+        BiConsumer<String, Optional<Rel>> add = (output, count) -> count.ifPresent(
+                rel -> counts.computeIfAbsent(output, _ -> new ArrayList<>()).add(rel));
         for (Step table : bound.steps()) {
             for (int source : proof.thinning().getOrDefault(table.name(), List.of())) {
                 if (hasTable.test(source, table.name())
                         && bound.sources().get(source).rows() > 0) {
                     BilledAgain check = new BilledAgain(bound, table, source, proof);
-                    check.missed(Set.of(), columns).ifPresent(repeats::add);
-                    check.unmatchable(columns).ifPresent(repeats::add);
+                    add.accept(TABLE, check.missed(Set.of(), columns));
+                    add.accept(tableOf(Night.Repeat.WITH_NULL), check.unmatchable(columns));
                     if (!check.datesOfBilling().isEmpty()) {
-                        check.missed(check.datesOfBilling(), columns).ifPresent(redated::add);
+                        add.accept(tableOf(Night.Repeat.REDATED), check.missed(check.datesOfBilling(), columns));
                     }
                 }
             }
         }
-        if (repeats.isEmpty()) {
+        if (counts.isEmpty()) {
             return extended;
         }
         int line = bound.steps().getLast().line();
         List<Step> steps = new ArrayList<>(extended.steps());
-        steps.add(output(TABLE, repeats, line, columns));
-        if (!redated.isEmpty()) {
-            steps.add(output(REDATED, redated, line, columns));
-        }
+        counts.forEach((name, rels) -> steps.add(output(name, rels, line, columns)));
         return new Pipeline(extended.sources(), List.copyOf(steps), columns.nextId());
+    }
+
+    /** The like output for repeats that need not be second bills. */
+    public static String tableOf(Night.Repeat kind) {
+        return switch (kind) {
+            case REDATED -> "(billed again later)";
+            case WITH_NULL -> "(billed again with NULL)";
+        };
     }
 
     private static Step output(String name, List<Rel> counts, int line, ColumnFactory columns) {
@@ -144,19 +149,12 @@ public final class BilledAgain {
         return missable.map(test -> count(fields, test, ignored, columns));
     }
 
-    /** Counts the repeats of rows with a NULL in part of their key. Only all that the input says of two such rows tells them apart. */
+    /** Counts the repeats of keys with a NULL in them. Other columns could tell more, but those that nothing reads may have any type. */
     private Optional<Rel> unmatchable(ColumnFactory columns) {
         if (lookups.partsOfKeys().isEmpty() || !written.keySet().containsAll(lookups.keyFields())) {
             return Optional.empty();
         }
-        Map<String, Column> fields = scanOf(
-                name -> lookups.keyFields().contains(name)
-                        || Optional.ofNullable(written.get(name))
-                                .filter(own -> own.type().children().isEmpty()
-                                        && own.type().equals(types.get(name))
-                                        && !lookups.isConstant(own))
-                                .isPresent(),
-                columns);
+        Map<String, Column> fields = scanOf(lookups.keyFields()::contains, columns);
         Expr test = Expr.and(List.of(
                 Expr.or(nullTests(fields, lookups.partsOfKeys())),
                 new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())))));
