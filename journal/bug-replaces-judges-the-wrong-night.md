@@ -14,3 +14,8 @@
 **What is left.** The key is still guessed from the samples. It is missed if a fifth of the records repeat a shipment and each also has an id of its own.
 
 **Test.** `ReplacingTest`, `LabelsTest.aSecondDateIsALabelIfTheNightsOwnIsTheSame`.
+
+**Undone: the new date of invoice.** Two testers (models) in turn showed that this let `--replaces` with a wrong key hide another night: readings under a shared due date, or usage beside
+a larger table of customers. A first mend covered only readings whose every time is new. Lost bills are worse than one `--again`, so the rule of 0.6.0 is back.
+`ReplacingTest.anotherDatesReadingsReplaceNoRunThoughBothAreDueOnOneDay` was written with that; the refusal is expected to fail in `UndecidableNightsTest`.
+The correction in `LabelsTest.aSecondDateIsALabelIfTheNightsOwnIsTheSame` now gives `--again`.

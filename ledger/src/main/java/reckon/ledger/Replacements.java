@@ -1,12 +1,10 @@
 package reckon.ledger;
 
-import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.PublishedPath;
@@ -106,11 +104,8 @@ public final class Replacements {
         Night former = SecondBills.nightOf(line.getFirst(), published);
         Optional<Resemblance> rows = Resemblance.of(night, former);
         String lost = " so its bills would drop out of published/. Check the key after --replaces.";
-        boolean continuesIt = line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
         if (night.isForAnotherPeriodThan(former)) {
-            // The other date may be only that of the invoices.
-            boolean named = continuesIt || sharesADayOfItsOwn(night, former, line, published);
-            boolean same = rows.map(found -> found.isCertainWhateverIsChosen() || (named && found.looksCorrected()))
+            boolean same = rows.map(Resemblance::isCertainWhateverIsChosen)
                     .orElse(former.sources().isEmpty());
             return same
                     ? Optional.empty()
@@ -120,7 +115,7 @@ public final class Replacements {
                                     .formatted(key, lost)));
         }
         boolean otherValues = night.isForOtherValuesThan(former);
-        boolean namesIt = (night.isForThePeriodOf(former) && !otherValues) || continuesIt;
+        boolean namesIt = (night.isForThePeriodOf(former) && !otherValues) || line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
         return rows.filter(found -> !namesIt
                         && (found.showsAnotherNight()
                                 || (otherValues && found.passesTheSameRows() && !found.isCertainWhateverIsChosen())))
@@ -129,22 +124,6 @@ public final class Replacements {
                         ("Run '%s' has other rows, and may be another night,%s If that run should not stand, use a key"
                                         + " that starts with its own, such as '%1$s-b', or give --again too.")
                                 .formatted(key, lost)));
-    }
-
-    /** A day that other runs of the pipeline name too, such as a tariff's, tells no night from another. */
-    private static boolean sharesADayOfItsOwn(Night night, Night former, List<Run> line, PublishedRuns published) {
-        List<LocalDate> usual = published.all().stream()
-                .filter(other -> !line.contains(other) && isOnePipeline(other, line.getFirst()))
-                .flatMap(other -> Stream.ofNullable(other.profile().night()))
-                .flatMap(other -> night.daysSharedWith(other).stream())
-                .toList();
-        return !usual.containsAll(night.daysSharedWith(former));
-    }
-
-    private static boolean isOnePipeline(Run one, Run two) {
-        return !Collections.disjoint(one.profile().tables(), two.profile().tables())
-                && !Collections.disjoint(
-                        one.result().drawn().keySet(), two.result().drawn().keySet());
     }
 
     /** As {@code night-1-b} does {@code night-1}, and {@code night-10} does not. */

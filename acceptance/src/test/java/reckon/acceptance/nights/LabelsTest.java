@@ -119,7 +119,8 @@ class LabelsTest {
         office.publish("orders", sql, set("2027-01-04", "2027-01-07"));
         office.write("orders.parquet", "SELECT range AS id, range * 2.5 AS amount FROM range(100)");
         assertThat(office.refusal("fix", sql, set("2027-01-04", "2027-01-08"))).contains(office.key("orders"));
-        office.publish("fix", sql, with(set("2027-01-04", "2027-01-08"), "replaces", office.key("orders")));
+        Map<String, String> later = Map.of("day", "2027-01-04", "by", "2027-01-08");
+        office.publish("fix", sql, "variables", later, "replaces", office.key("orders"), "again", true);
     }
 
     @Test

@@ -148,11 +148,15 @@ class ReplacingTest {
     }
 
     @Test
-    void aCorrectionMayHaveANewDateOfInvoiceIfItsKeyContinuesTheNights() {
-        String sql = BILLING.replace("AS amount", "AS amount, getvariable('issued') AS issued");
-        office.publish("first", sql, "variables", Map.of("issued", "2027-02-01"));
-        office.writeCustomers(40, "2.5");
-        office.publish("first-b", sql, "variables", Map.of("issued", "2027-02-03"), "replaces", office.key("first"));
+    void anotherDatesReadingsReplaceNoRunThoughBothAreDueOnOneDay() {
+        String sql = numbered("SELECT *, getvariable('day') AS day, getvariable('due') AS due FROM 'readings.parquet'");
+        String readings = "SELECT range AS id, range * %d.5 AS used FROM range(100)";
+        office.write("readings.parquet", readings.formatted(4));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04", "due", "2027-01-31"));
+        office.write("readings.parquet", readings.formatted(5));
+        Map<String, String> next = Map.of("day", "2027-01-05", "due", "2027-01-31");
+        assertThat(office.refusal("second", sql, "variables", next, "replaces", office.key("first")))
+                .contains("another date");
     }
 
     @ParameterizedTest

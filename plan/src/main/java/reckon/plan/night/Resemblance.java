@@ -190,11 +190,6 @@ public final class Resemblance {
                 .anyMatch(match -> night.daysSharedWith(other).stream().anyMatch(match.pair::keepsTimesOf));
     }
 
-    /** Whether it would be refused as a resend or a correction, and has not the new times of a next night's readings. */
-    public boolean looksCorrected() {
-        return outweighsVariables() && !deciding.pair.hasANewIdOrTime();
-    }
-
     /** Whether it has the same kind of rows, and would pass for another night. A roll-up of more runs is none. */
     public boolean showsAnotherNight() {
         return !mayBeTheSameNight()
