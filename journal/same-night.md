@@ -192,3 +192,5 @@ input and files took 177 and 190 ms against 22 and 31 (two runs each, on a share
 
 A repeated key of 0.2.0 is refused if a file that its fingerprint covers only in part is newer than the run. That also refuses a copy, which costs little,
 since `output` has the result. Its time zone was never stored, and a repeated key returns what was published.
+
+**The generator of weeks on 0.7.0's guard.** At 575b1a1e, 2,206 submissions in 165 new weeks had no fault. Two later commits changed the guard, for NULL keys and for `--replaces`.

@@ -41,9 +41,11 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
     /** The result is one row, which is copied whole on its way. */
     private static final int RESULT_SHARE = 3;
 
+    /** Without an order, DuckDB multiplies a constant by each batch's count, which rounds otherwise. */
     static boolean canSortFor(AggregateCall call) {
         return FOLLOW_THEIR_INPUT.contains(call.function())
                 && !call.distinct()
+                && !call.arguments().getFirst().reads().isEmpty()
                 && !call.orderBy().isEmpty();
     }
 

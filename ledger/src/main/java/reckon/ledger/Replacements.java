@@ -115,7 +115,8 @@ public final class Replacements {
                                     .formatted(key, lost)));
         }
         boolean otherValues = night.isForOtherValuesThan(former);
-        boolean namesIt = (night.isForThePeriodOf(former) && !otherValues) || line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
+        boolean namesIt = (night.isForThePeriodOf(former) && !otherValues)
+                || line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
         return rows.filter(found -> !namesIt
                         && (found.showsAnotherNight()
                                 || (otherValues && found.passesTheSameRows() && !found.isCertainWhateverIsChosen())))

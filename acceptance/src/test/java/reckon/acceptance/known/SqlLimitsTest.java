@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
@@ -72,6 +73,7 @@ class SqlLimitsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             SELECT (if(i = 1, 8.24, -8.93)).median() FROM t WHERE i < 2                      | -0.35
             SELECT parse_dirname('a/b.c', nullif(code, 'none')) IS NULL FROM t WHERE i = 0 | true
+            SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1 | 0
             SELECT substring_grapheme(code, -6, 3) FROM t WHERE i = 0 | non
             SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1   | DECIMAL(18,2)
             """)
@@ -81,11 +83,17 @@ class SqlLimitsTest {
                 "a result differs from DuckDB 1.5.1", () -> assertThat(rows).containsExactly(released));
     }
 
-    @Test
-    void aConstantFormulaAfterAnUnpaddedNumberIsNoCheckDigit() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n::VARCHAR || (n - n + 5)::VARCHAR",
+                "replace(replace(replace('{no}{k}, ref {ref}', '{no}', n::VARCHAR), '{k}', k::VARCHAR), '{ref}', uuid()::VARCHAR)",
+                "replace(replace('{no}{z}', '{no}', lpad(n::VARCHAR, 6, '0')), '{z}', '00')"
+            })
+    void otherDigitsAfterANumberAreAGap(String published) {
         String sql = START + """
-                CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n FROM t WHERE i < 3;
-                CREATE TABLE result AS SELECT n::VARCHAR || (n - n + 5)::VARCHAR AS no FROM numbered""";
+                CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n, k FROM t WHERE i < 3;
+                CREATE TABLE result AS SELECT %s AS no FROM numbered""".formatted(published);
         Throwable failure = catchThrowable(() -> engine.run(sql, InProcess.OPTIONS));
         assertThat(Optional.ofNullable(failure).stream())
                 .allMatch(refusal -> refusal.toString().contains("would have a gap"));

@@ -213,7 +213,8 @@ class UndecidableNightsTest {
                 SELECT id, weight * rate AS amount FROM 'events/*.parquet', 'rates.parquet'
                 WHERE valid = getvariable('day')::DATE""");
         office.deliver(0);
-        office.write("rates.parquet", "SELECT DATE '2027-01-01' + range::INT AS valid, range + 1.5 AS rate FROM range(29)");
+        office.write(
+                "rates.parquet", "SELECT DATE '2027-01-01' + range::INT AS valid, range + 1.5 AS rate FROM range(29)");
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
         isBilledAgain(
                 "a filter on the rates passes for one on the events",

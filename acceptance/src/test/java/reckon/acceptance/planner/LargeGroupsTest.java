@@ -2,11 +2,13 @@ package reckon.acceptance.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,15 @@ class LargeGroupsTest {
             })
     void oneGroupThatDoesNotFitIsSortedForEachCall(String query) {
         engine.check("CREATE VIEW t AS FROM 't/*.parquet'; CREATE TABLE r AS " + query, InProcess.OPTIONS);
+    }
+
+    @Test
+    void butAConstantIsNotSummedInBatches() {
+        String sql = "CREATE TABLE r AS SELECT sum(0.1::DOUBLE ORDER BY md5(id::VARCHAR)) AS fees FROM 't/*.parquet'";
+        Throwable failure = catchThrowable(() -> engine.check(sql, InProcess.OPTIONS));
+        assertThat(Stream.ofNullable(failure))
+                .as("it equals the reference, or fails for memory")
+                .allMatch(cause -> cause.toString().contains("Out of Memory"));
     }
 
     /** Their exact states would take more than DuckDB has. */
