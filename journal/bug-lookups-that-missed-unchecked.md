@@ -13,12 +13,8 @@ A count is no comparison of amounts. The keys of a correlated subquery are found
 **Wrong guess.** That the tester's correlated `count(*) = 0` was a hole in this check. It never counted as leaving out; it passed because its window's bound
 looked like a filter on a variable.
 
-**Left**, each with a test in `UndecidableLookupsTest`. I first called both undecidable; an independent checker (a model) showed that neither wholly is.
-
-- A row whose whole key is NULL. In a new file it is one shipment sent twice, or two shipments. In a file that an earlier run read unchanged, the file would tell;
-  that is left to try. The week's recipe fails the night for such a row. To refuse every such repeat would stop each night of a pipeline with rows that lack an id.
-- A window on a table of all *seen* rows. A repeat in that table proves no second bill, since a row that is too old to be billed is in it too. The numbered
-  table would tell if it has the key, but the pipeline does not read its earlier ones. To add that source is left to try.
+I first called two more cases undecidable, and an independent checker (a model) showed that neither wholly is:
+[a row without any key](bug-row-without-any-key-billed-again.md), and [a window on a table of all rows seen](bug-window-on-seen-rows-unchecked.md).
 
 **Cost.** A pipeline with a key of several columns scans them once more in its earlier tables, for rows with a NULL. That was not timed.
 

@@ -236,6 +236,65 @@ class LeavingOutTest {
         assertThat(office.refusal("late", sql)).contains("misses", "NULL");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"BIGINT", "INTEGER"})
+    void soItIsWithARowThatHasNoKeyAtAll(String type) {
+        String sql = numbered("""
+                FROM (SELECT if(id %% 100 = 0, NULL, id)::%s AS id FROM 'events/*.parquet')
+                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: '%1$s'}) USING (id)""".formatted(type));
+        office.publish("first", sql);
+        office.deliver(2000);
+        office.publish("second", sql);
+        office.write("events/late.parquet", events(4001, 4003));
+        assertThat(office.refusal("late", sql)).contains("misses", "NULL");
+        assertThat(RunningCluster.table(
+                        office.publish("late", sql.replace("USING (id)", "USING (id) WHERE id IS NOT NULL")), "billed"))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"GROUP BY ROLLUP (id)", "UNION ALL SELECT NULL"})
+    void aNullThatNoLookupHasMetIsNoKey(String total) {
+        String sql = numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id) " + total);
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', value = {"id | --again this once", "id, seen | misses"})
+    void aWindowOnATableOfAllRowsSeenIsCheckedByTheNumberedRows(String columns, String advice) {
+        String sql = leavingOutSeenRows("SELECT %s FROM unseen".formatted(columns));
+        office.publish("first", sql);
+        office.deliver(2000);
+        office.publish("second", sql);
+        office.write("events/late.parquet", events(4000, 4003));
+        assertThat(office.refusal("late", sql)).contains("already billed", advice);
+        assertThat(RunningCluster.table(office.publish("late", sql.replace("2027-02-01", "2027-01-01")), "billed"))
+                .hasSize(3);
+    }
+
+    @Test
+    void butNotByRowsThatAreTooOldToBeBilled() {
+        String sql = leavingOutSeenRows("SELECT id FROM unseen WHERE id >= 2000") + "CREATE TABLE passed AS FROM unseen;";
+        office.publish("first", sql);
+        office.write("events/late.parquet", events(2000, 2003));
+        assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
+                .hasSize(3);
+    }
+
+    /** Its window has none of the events. */
+    static String leavingOutSeenRows(String billed) {
+        return """
+                CREATE VIEW tonight AS SELECT id, customer, seen FROM 'events/*.parquet';
+                CREATE VIEW unseen AS FROM tonight ANTI JOIN (
+                    FROM read_parquet('published/$own-*/met/*.parquet', columns = {id: 'BIGINT', seen: 'TIMESTAMP'})
+                    WHERE seen >= DATE '2027-02-01') USING (id);
+                CREATE TABLE met AS FROM tonight;
+                """ + numbered(billed);
+    }
+
     @Test
     void aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType() {
         String sql = numbered("""

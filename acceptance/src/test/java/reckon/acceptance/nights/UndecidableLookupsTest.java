@@ -24,21 +24,17 @@ class UndecidableLookupsTest {
     }
 
     @Test
-    void aRowWithoutAnyKeyIsNotBilledAgain() {
-        isBilledAgain(
-                "a NULL matches no earlier row",
-                numbered("FROM (SELECT nullif(id, 7) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)"));
+    void aRowWithoutAKeyIsNotBilledAgainIfItsTableHasOtherRowsToo() {
+        isBilledAgain("a NULL may be that of another row", numbered("""
+                FROM (SELECT nullif(id, 7) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)
+                UNION ALL SELECT NULL"""));
     }
 
     @Test
-    void norIsOneOutsideTheWindowOnATableOfAllRowsSeen() {
+    void norIsOneOutsideTheWindowOnATableOfAllRowsSeenIfOnlyTotalsAreNumbered() {
         isBilledAgain(
                 "that table repeats rows either way",
-                "CREATE VIEW tonight AS SELECT id, seen FROM 'events/*.parquet';" + numbered("""
-                SELECT id FROM tonight ANTI JOIN (
-                    FROM read_parquet('published/$own-*/met/*.parquet', columns = {id: 'BIGINT', seen: 'TIMESTAMP'})
-                    WHERE seen >= DATE '2027-02-01') USING (id)""")
-                        + "CREATE TABLE met AS FROM tonight;");
+                LeavingOutTest.leavingOutSeenRows("SELECT count(*) AS id FROM unseen GROUP BY customer"));
     }
 
     @Test

@@ -30,7 +30,7 @@ import reckon.plan.night.Night;
 /**
  * Makes a pipeline that leaves out its bills tell whether that has worked. It gets one more output, which is never published. That
  * has a row if its table repeats a row of its earlier ones in every column by which it looks them up, so that a window of dates
- * or a key has missed it. A pipeline that looks up all of them by the one column that it writes keeps its plan.
+ * or a key has missed it. If it looks them up in a table of all rows seen, its numbered tables are compared with that one.
  */
 public final class BilledAgain {
     /** No pipeline can give a table this name. */
@@ -39,6 +39,8 @@ public final class BilledAgain {
     private final Step table;
     private final int source;
     private final Lookups lookups;
+    /** Whether the source has the table's own earlier rows, and not those of a table of all rows seen. */
+    private final boolean isOwn;
     /** Whether the table's rows were compared with earlier amounts: a row that was found may then well be billed again. */
     private final boolean isCompared;
     /** The source's fields, with their types. */
@@ -46,8 +48,9 @@ public final class BilledAgain {
     /** The table's columns for those, but for its numbers. */
     private final Map<String, Column> written = new HashMap<>();
 
-    private BilledAgain(Pipeline pipeline, Step table, int source, LeavesOutBilled.Proof proof) {
+    private BilledAgain(Pipeline pipeline, Step table, int source, boolean isOwn, LeavesOutBilled.Proof proof) {
         this.table = table;
+        this.isOwn = isOwn;
         this.source = source;
         List<Step> steps = stepsUpTo(table, pipeline);
         lookups = new Lookups(steps, source);
@@ -74,17 +77,11 @@ public final class BilledAgain {
         Map<String, List<Rel>> counts = new LinkedHashMap<>();
         BiConsumer<String, Optional<Rel>> add = (output, count) -> count.ifPresent(
                 rel -> counts.computeIfAbsent(output, _ -> new ArrayList<>()).add(rel));
-        for (Step table : bound.steps()) {
-            for (int source : proof.thinning().getOrDefault(table.name(), List.of())) {
-                if (hasTable.test(source, table.name())
-                        && bound.sources().get(source).rows() > 0) {
-                    BilledAgain check = new BilledAgain(bound, table, source, proof);
-                    add.accept(TABLE, check.missed(Set.of(), columns));
-                    add.accept(tableOf(Night.Repeat.WITH_NULL), check.unmatchable(columns));
-                    if (!check.datesOfBilling().isEmpty()) {
-                        add.accept(tableOf(Night.Repeat.REDATED), check.missed(check.datesOfBilling(), columns));
-                    }
-                }
+        for (BilledAgain check : checksOf(bound, proof, hasTable)) {
+            add.accept(TABLE, check.missed(Set.of(), columns));
+            add.accept(tableOf(Night.Repeat.WITH_NULL), check.unmatchable(columns));
+            if (!check.datesThatMayMove().isEmpty()) {
+                add.accept(tableOf(Night.Repeat.REDATED), check.missed(check.datesThatMayMove(), columns));
             }
         }
         if (counts.isEmpty()) {
@@ -94,6 +91,32 @@ public final class BilledAgain {
         List<Step> steps = new ArrayList<>(extended.steps());
         counts.forEach((name, rels) -> steps.add(output(name, rels, line, columns)));
         return new Pipeline(extended.sources(), List.copyOf(steps), columns.nextId());
+    }
+
+    private static List<BilledAgain> checksOf(
+            Pipeline bound, LeavesOutBilled.Proof proof, BiPredicate<Integer, String> hasTable) {
+        Map<String, List<String>> numbered = NumberedColumns.of(bound);
+        BiPredicate<Integer, String> thins = (source, table) ->
+                proof.thinning().getOrDefault(table, List.of()).contains(source);
+        List<BilledAgain> checks = new ArrayList<>();
+        for (Step table : bound.steps()) {
+            for (int source : proof.thinning().getOrDefault(table.name(), List.of())) {
+                List<String> shown = numbered.keySet().stream()
+                        .filter(output -> hasTable.test(source, output))
+                        .toList();
+                boolean isOwn = shown.contains(table.name());
+                boolean isOfSeenRows = !shown.isEmpty()
+                        && shown.stream().noneMatch(output -> thins.test(source, output))
+                        && !numbered.getOrDefault(table.name(), List.of()).isEmpty();
+                if ((isOwn || isOfSeenRows) && bound.sources().get(source).rows() > 0) {
+                    BilledAgain check = new BilledAgain(bound, table, source, isOwn, proof);
+                    if (isOwn || check.lookups.searchesFor(check.written)) {
+                        checks.add(check);
+                    }
+                }
+            }
+        }
+        return checks;
     }
 
     /** The like output for repeats that need not be second bills. */
@@ -124,10 +147,13 @@ public final class BilledAgain {
         return steps.reversed();
     }
 
-    private Set<String> datesOfBilling() {
-        return written.entrySet().stream()
-                .filter(own -> lookups.onlyBounds(own.getKey()) && lookups.isConstant(own.getValue()))
-                .map(Map.Entry::getKey)
+    /** The bounds of windows that are dates of billing, or that the table does not show. */
+    private Set<String> datesThatMayMove() {
+        return types.keySet().stream()
+                .filter(lookups::onlyBounds)
+                .filter(name -> Optional.ofNullable(written.get(name))
+                        .map(lookups::isConstant)
+                        .orElse(!isOwn))
                 .collect(toSet());
     }
 
@@ -138,11 +164,12 @@ public final class BilledAgain {
      */
     private Optional<Rel> missed(Set<String> ignored, ColumnFactory columns) {
         Map<String, Column> fields = scanOf(lookups::tests, columns);
-        if (lookups.keyFields().isEmpty() || !written.keySet().containsAll(fields.keySet())) {
+        if (lookups.keyFields().isEmpty()
+                || !fields.keySet().stream().allMatch(name -> ignored.contains(name) || written.containsKey(name))) {
             return Optional.empty();
         }
         Expr hasKey = new Expr.Not(Expr.or(nullTests(fields, lookups.keyFields())));
-        Optional<Expr> missable = isCompared || lookups.searchesAllFor(written)
+        Optional<Expr> missable = isCompared || !isOwn || lookups.searchesAllFor(written)
                 ? lookups.hidden(name -> Objects.requireNonNull(fields.get(name)))
                         .map(hidden -> Expr.and(List.of(hasKey, hidden)))
                 : Optional.of(hasKey);
@@ -151,13 +178,18 @@ public final class BilledAgain {
 
     /** Counts the repeats of keys with a NULL in them. Other columns could tell more, but those that nothing reads may have any type. */
     private Optional<Rel> unmatchable(ColumnFactory columns) {
-        if (lookups.partsOfKeys().isEmpty() || !written.keySet().containsAll(lookups.keyFields())) {
+        boolean isLookedUp = lookups.searchesFor(written);
+        if (lookups.strictFields().isEmpty()
+                || (!isLookedUp && lookups.keyFields().size() == 1)
+                || !written.keySet().containsAll(lookups.keyFields())) {
             return Optional.empty();
         }
         Map<String, Column> fields = scanOf(lookups.keyFields()::contains, columns);
-        Expr test = Expr.and(List.of(
-                Expr.or(nullTests(fields, lookups.partsOfKeys())),
-                new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())))));
+        Expr hasNull = Expr.or(nullTests(fields, lookups.strictFields()));
+        // A row without any key may be a total, which no lookup has met.
+        Expr test = isLookedUp
+                ? hasNull
+                : Expr.and(List.of(hasNull, new Expr.Not(Expr.and(nullTests(fields, lookups.keyFields())))));
         return Optional.of(count(fields, test, Set.of(), columns));
     }
 

@@ -36,7 +36,7 @@ final class Lookups {
     private final Set<String> equated = new HashSet<>();
     private final Set<String> bounded = new HashSet<>();
     private final Set<String> keyFields = new HashSet<>();
-    private final Set<String> partsOfKeys = new HashSet<>();
+    private final Set<String> strictFields = new HashSet<>();
     private final List<Rel.JoinKey> keys = new ArrayList<>();
     private boolean hasCondition;
 
@@ -50,9 +50,9 @@ final class Lookups {
         return keyFields;
     }
 
-    /** Those of keys with several fields, in which a NULL matches nothing. */
-    Set<String> partsOfKeys() {
-        return partsOfKeys;
+    /** Those in which a NULL matches nothing. */
+    Set<String> strictFields() {
+        return strictFields;
     }
 
     boolean tests(String field) {
@@ -70,14 +70,16 @@ final class Lookups {
 
     /** Whether all rows are searched for just the values that are written to these columns, which are by field. */
     boolean searchesAllFor(Map<String, Column> written) {
-        return !hasCondition
-                && keys.stream().allMatch(key -> {
-                    Column field = originalOf(key.right());
-                    Column own = written.get(field.name());
-                    return scanned.contains(field)
-                            && own != null
-                            && originalOf(own).equals(originalOf(key.left()));
-                });
+        return !hasCondition && searchesFor(written);
+    }
+
+    /** Whether the joins' keys are the very values that are written to these columns. */
+    boolean searchesFor(Map<String, Column> written) {
+        return keys.stream().allMatch(key -> {
+            Column field = originalOf(key.right());
+            Column own = written.get(field.name());
+            return scanned.contains(field) && own != null && originalOf(own).equals(originalOf(key.left()));
+        });
     }
 
     /** The test for a row that is sure to be outside the windows of all lookups, if there can be one. */
@@ -152,10 +154,9 @@ final class Lookups {
             if (!names.isEmpty()) {
                 keys.add(key);
             }
-            if (all.size() > 1
-                    && !key.nullsEqual()
+            if (!key.nullsEqual()
                     && (scanned.contains(originalOf(key.left())) || scanned.contains(originalOf(key.right())))) {
-                partsOfKeys.addAll(names);
+                strictFields.addAll(names);
             }
         }
         equated.addAll(all);
