@@ -263,7 +263,9 @@ class LeavingOutTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', value = {"id | --again this once", "id, seen | misses"})
+    @CsvSource(
+            delimiter = '|',
+            value = {"id | --again this once", "id, seen | misses"})
     void aWindowOnATableOfAllRowsSeenIsCheckedByTheNumberedRows(String columns, String advice) {
         String sql = leavingOutSeenRows("SELECT %s FROM unseen".formatted(columns));
         office.publish("first", sql);
@@ -277,7 +279,8 @@ class LeavingOutTest {
 
     @Test
     void butNotByRowsThatAreTooOldToBeBilled() {
-        String sql = leavingOutSeenRows("SELECT id FROM unseen WHERE id >= 2000") + "CREATE TABLE passed AS FROM unseen;";
+        String sql =
+                leavingOutSeenRows("SELECT id FROM unseen WHERE id >= 2000") + "CREATE TABLE passed AS FROM unseen;";
         office.publish("first", sql);
         office.write("events/late.parquet", events(2000, 2003));
         assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
