@@ -5,8 +5,10 @@
 - **Cause.** Each admission started from nothing.
 - **Fix.** The leader remembers the copies that it has seen to differ (`Disputes`). It refuses a file of which a machine that is now silent, or cannot read it, had another and later copy.
   The way on is that machine's return, or writing the right version anew.
+- **A second bug,** found by a reviewer (a model): that memory ended with the leader's process, so a change of leader let the stale copy pass. Each change of it is now a numbered record in the
+  warehouse, `copies-*.bin`, and each admission reads the latest. A record has the whole memory, so that a dispute which one leader saw end does not come back with another.
+  The ledger would have needed a new command.
 - **Rejected.** Refusing whenever a known holder is down would fail every night that loses a machine.
-- **Cost.** A night waits for its operator if the later copy was the wrong one and its machine is lost. The memory holds 10,000 files, and ends with the leader's process.
-- **What stays.** A correction that no admission has seen [cannot be told](bug-input-that-nothing-checked.md#what-cannot-be-fixed) from none. One that only an earlier leader saw is missed too, and that
-  could be fixed, by storing the memory in the ledger or the warehouse. It was not tried. `KnownInputIssuesTest` expects both to fail.
-- **Tests.** `MachinesTest.aCopyThatWasSeenToBeStaleIsRefusedWhileTheCorrectedOnesMachineIsDown`, and `aMachineThatIsDownWithTheStaleCopyHoldsNothingUp`.
+- **Cost.** A night waits for its operator if the later copy was the wrong one and its machine is lost. The memory holds 10,000 files. Planning for workers' disks, also for `explain`, lists the warehouse's records once for each source.
+- **What stays.** A correction that no admission has seen [cannot be told](bug-input-that-nothing-checked.md#what-cannot-be-fixed) from none. `KnownInputIssuesTest` expects that to fail.
+- **Tests.** `MachinesTest.aCopyThatWasSeenToBeStaleIsRefusedWhileTheCorrectedOnesMachineIsDown`, `eachLeaderKnowsWhatTheOthersSawOfDifferingCopies` and `aMachineThatIsDownWithTheStaleCopyHoldsNothingUp`.

@@ -148,27 +148,6 @@ class KnownInputIssuesTest {
         }
     }
 
-    @Test
-    void aNewLeaderKnowsTheCopiesThatTheLastOneSawToDiffer() throws IOException {
-        Files.setLastModifiedTime(write("stale/a.csv", "id,kg/1,5/"), FileTime.fromMillis(1_000));
-        write("corrected/a.csv", "id,kg/1,6/");
-        Disputes ofLeader = new Disputes();
-        assertThatThrownBy(() -> admit(ofLeader, true)).hasMessageContaining("differ");
-        assertThatThrownBy(() -> admit(ofLeader, false)).hasMessageContaining("later copy");
-        ExpectedToFail.because(
-                "each coordinator starts with an empty memory",
-                () -> assertThatThrownBy(() -> admit(new Disputes(), false)).hasMessageContaining("later copy"));
-    }
-
-    private void admit(Disputes known, boolean correctedIsUp) {
-        var machines = new TreeMap<>(
-                Map.of("stale", machine("stale", true), "corrected", machine("corrected", correctedIsUp)));
-        try (Catalog catalog = Catalog.onMachines(machines, 1, site, "", "")) {
-            catalog.remember(known);
-            catalog.pin(spec("a.csv"));
-        }
-    }
-
     private RemoteSite machine(String name, boolean up) {
         return (RemoteSite) Proxy.newProxyInstance(
                 getClass().getClassLoader(),

@@ -27,6 +27,7 @@ import reckon.s3.S3Address;
 import reckon.schedule.WorkerView;
 import reckon.site.RemoteSites;
 import reckon.task.MemorySplit;
+import reckon.warehouse.Records;
 
 /** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
 final class ClusterPlanning {
@@ -37,12 +38,13 @@ final class ClusterPlanning {
 
     private final LocalSite shared;
     private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
-    private final Disputes disputes = new Disputes();
+    private final Disputes disputes;
     private final RemoteSites sites;
     private final String warehouse;
 
-    ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse) {
+    ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse, Records records) {
         this.shared = new LocalSite(roots.withoutStagingOf(warehouse));
+        this.disputes = new Disputes(records);
         this.sites = sites;
         this.warehouse = warehouse;
     }

@@ -65,13 +65,14 @@ public final class CoordinatorNode implements AutoCloseable {
         Path scratch = config.folder().resolve("scratch");
         FileUtils.deleteQuietly(scratch.toFile());
         sites = new RemoteSites(transport, warehouse);
-        ClusterPlanning planning = new ClusterPlanning(sites, config.inputRoots(), warehouse);
+        Warehouse opened = Warehouse.open(warehouse);
+        ClusterPlanning planning = new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records());
         Majority majority = new Majority(config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()));
         services = new Services(
                 majority,
                 transport,
                 new Seal(identity),
-                Warehouse.open(warehouse),
+                opened,
                 warehouse,
                 Files.createDirectories(scratch),
                 planning,

@@ -44,7 +44,7 @@ public final class Catalog implements AutoCloseable {
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
     private Predicate<String> wanted = _ -> true;
-    private Disputes disputes = new Disputes();
+    private Optional<Disputes> disputes = Optional.empty();
 
     private Catalog(Machines machines, InputSite shared, String input, String warehouse) {
         this.machines = machines;
@@ -88,7 +88,7 @@ public final class Catalog implements AutoCloseable {
 
     /** Shares with other admissions which copies were seen to differ. */
     public synchronized void remember(Disputes known) {
-        disputes = known;
+        disputes = Optional.of(known);
     }
 
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
@@ -213,7 +213,7 @@ public final class Catalog implements AutoCloseable {
                 : List.of();
         SurveyRequest request = new SurveyRequest(rootOf(spec), spec, named);
         SortedMap<String, Survey> byMachine = isOnMachines(spec) ? surveysOf(request) : new TreeMap<>();
-        disputes.check(input, byMachine);
+        disputes.filter(_ -> isOnMachines(spec)).ifPresent(known -> known.check(input, byMachine));
         List<String> holders = List.copyOf(byMachine.keySet());
         List<Survey> surveys = isOnMachines(spec) ? List.copyOf(byMachine.values()) : List.of(shared.survey(request));
         List<AgreedFile> found = AgreedFile.of(surveys, holders);

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import reckon.input.InputSite.Sample;
 import reckon.input.InputSite.SampleRequest;
 import reckon.input.InputSite.Survey;
@@ -28,6 +29,8 @@ import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Json;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
 
 @Timeout(30)
 class MachinesTest extends InputFixture {
@@ -37,13 +40,19 @@ class MachinesTest extends InputFixture {
     private static final long SLOW_MILLIS = 3_000;
 
     private final SortedMap<String, RemoteSite> machines = new TreeMap<>();
-    private final Disputes disputes = new Disputes();
     private final Machine first = new Machine("m1");
     private final Machine second = new Machine("m2");
     private final Machine third = new Machine("m3");
 
+    private Records records;
+    private Disputes disputes;
+
     @BeforeEach
-    void writeTwoFiles() throws Exception {
+    void writeTwoFiles(@TempDir Path warehouse) throws Exception {
+        records = Warehouse.open(warehouse.resolve("warehouse").toString()).records();
+        Files.createDirectories(warehouse.resolve("warehouse"));
+        assertThat(records.create("identity.json", new byte[1])).isTrue();
+        disputes = new Disputes(records);
         input.copy("SELECT 1 AS a", "m1/x.parquet");
         input.copy("SELECT 1 AS a", "m2/x.parquet");
         input.copy("SELECT 2 AS a", "m2/y.parquet");
@@ -115,6 +124,33 @@ class MachinesTest extends InputFixture {
             Files.copy(corrected, input.root.resolve(machine + "/x.parquet"), REPLACE_EXISTING, COPY_ATTRIBUTES);
         }
         assertThat(admit().files()).hasSize(2);
+    }
+
+    @Test
+    void eachLeaderKnowsWhatTheOthersSawOfDifferingCopies() throws Exception {
+        assertThat(admit().files()).hasSize(2);
+        assertThat(records.names("copies-")).isEmpty();
+        Disputes ofFirstLeader = disputes;
+        Path later = input.copy("SELECT 3 AS a", "m3/x.parquet");
+        for (String machine : List.of("m1", "m2")) {
+            Files.setLastModifiedTime(input.root.resolve(machine + "/x.parquet"), FileTime.fromMillis(1_000));
+        }
+        assertFails(DATA, this::admit, "x.parquet", "differ");
+        assertFails(DATA, this::admit, "x.parquet", "differ");
+        assertThat(records.names("copies-")).hasSize(1);
+
+        disputes = new Disputes(records);
+        third.dead = true;
+        assertFails(DATA, this::admit, "x.parquet", "m3 had another, later copy");
+        third.dead = false;
+        Files.delete(later);
+        assertThat(admit().files()).hasSize(2);
+
+        third.dead = true;
+        for (Disputes ofLeader : List.of(ofFirstLeader, new Disputes(records))) {
+            disputes = ofLeader;
+            assertThat(admit().files()).hasSize(2);
+        }
     }
 
     @Test
