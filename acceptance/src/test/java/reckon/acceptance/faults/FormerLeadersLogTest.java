@@ -37,6 +37,7 @@ class FormerLeadersLogTest {
             assertThat(cluster.client().get("/v1/node")).isPresent();
             cluster.call("coordinator", "recover").expect(0);
             assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(2);
+            assertThat(cluster.bill("next", "INV")).isEqualTo(3);
             assertThat(warehouse().resolve("night")).doesNotExist();
         }
     }
