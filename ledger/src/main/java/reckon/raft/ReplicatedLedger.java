@@ -51,6 +51,7 @@ public final class ReplicatedLedger implements AutoCloseable {
     private volatile List<Member> firstMembers;
     private volatile long bornNanos = System.nanoTime();
     private volatile Standing standing = new Standing(Phase.WAITING, "Starting");
+    private CompletableFuture<Void> lastSwap = CompletableFuture.completedFuture(null);
 
     private ReplicatedLedger(LedgerConfig config, LedgerListener listener) throws IOException {
         this.config = config;
@@ -128,30 +129,44 @@ public final class ReplicatedLedger implements AutoCloseable {
 
     /** Swaps a member for a running one with a new id, a new address and an empty folder. On the leader only. */
     public CompletableFuture<Void> replace(String oldId, Member fresh) {
+        return CompletableFuture.supplyAsync(() -> membersAfter(oldId, fresh), Thread::startVirtualThread)
+                .thenCompose(_ -> members().contains(fresh)
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : Newcomer.awaitAnswer(links, fresh, node().report()))
+                .thenCompose(_ -> swapInTurn(oldId, fresh));
+    }
+
+    /** One at a time, and from the members as they are then, so that none undoes another. */
+    private synchronized CompletableFuture<Void> swapInTurn(String oldId, Member fresh) {
+        lastSwap = lastSwap.exceptionally(_ -> null).thenComposeAsync(_ -> swap(oldId, fresh), Thread::startVirtualThread);
+        return lastSwap;
+    }
+
+    private List<Member> membersAfter(String oldId, Member fresh) {
         List<Member> next = new ArrayList<>(members());
         if (!next.contains(fresh) || next.stream().anyMatch(one -> one.id().equals(oldId))) {
             // The old member could come back at its address, and its acknowledgements would count as the new one's.
             if (next.stream()
                     .anyMatch(
                             one -> one.id().equals(fresh.id()) || one.address().equals(fresh.address()))) {
-                return refused("A replacement needs a new id and a new address. A coordinator that has only lost its"
+                throw mistake("A replacement needs a new id and a new address. A coordinator that has only lost its"
                         + " folder can simply be started again.");
             }
             Optional<Member> former = node().gate().mistakenFor(fresh);
             if (former.isPresent()) {
-                return refused("'%s' was a member at %s. Give the new coordinator an id that was never used."
+                throw mistake("'%s' was a member at %s. Give the new coordinator an id that was never used."
                         .formatted(fresh.id(), former.get().address()));
             }
             if (!next.removeIf(one -> one.id().equals(oldId))) {
-                return refused("There is no coordinator '" + oldId + "'");
+                throw mistake("There is no coordinator '" + oldId + "'");
             }
             next.add(fresh);
-            return Newcomer.awaitAnswer(links, fresh, node().report()).thenCompose(_ -> swap(oldId, fresh, next));
         }
-        return swap(oldId, fresh, next);
+        return next;
     }
 
-    private CompletableFuture<Void> swap(String oldId, Member fresh, List<Member> next) {
+    private CompletableFuture<Void> swap(String oldId, Member fresh) {
+        List<Member> next = membersAfter(oldId, fresh);
         invited.add(fresh);
         return explained("replace coordinator '" + oldId + "'", node().setMembers(next))
                 .whenComplete((_, _) -> invited.remove(fresh));
@@ -370,7 +385,11 @@ public final class ReplicatedLedger implements AutoCloseable {
     }
 
     private static CompletableFuture<Void> refused(String message) {
-        return CompletableFuture.failedFuture(new ReckonException(ReckonException.Kind.USAGE, message));
+        return CompletableFuture.failedFuture(mistake(message));
+    }
+
+    private static ReckonException mistake(String message) {
+        return new ReckonException(ReckonException.Kind.USAGE, message);
     }
 
     private static CompletableFuture<Void> explained(String what, CompletableFuture<Void> call) {

@@ -197,6 +197,20 @@ class RestartTest {
     }
 
     @Test
+    void replacementThatWaitsForItsNewcomerDoesNotUndoAnother() {
+        Member slow = TestCluster.newMember("c3");
+        Member quick = TestCluster.newMember("c4");
+        cluster.members.removeIf(member -> !member.id().equals(leader));
+        cluster.members.addAll(List.of(slow, quick));
+        cluster.start("c4");
+        var waiting = cluster.leader().replace(first, slow);
+        cluster.leader().replace(second, quick).join();
+        cluster.start("c3");
+        waiting.join();
+        assertThat(cluster.leader().members()).isEqualTo(cluster.members);
+    }
+
+    @Test
     void memberThatIsStartedWithAWrongAddressOfAnotherGoesByItsLog() throws Exception {
         cluster.stop(first);
         LedgerConfig right = cluster.config(first);
