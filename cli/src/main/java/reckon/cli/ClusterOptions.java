@@ -16,7 +16,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import reckon.client.Client;
-import reckon.client.ClusterView;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
 import reckon.net.Address;
@@ -118,15 +117,11 @@ final class ClusterOptions {
                 return work.apply(started.client(PATIENCE));
             } finally {
                 try (var alone = users.tryLock(0, 1, false)) {
-                    if (alone != null && own.storedLayout().isPresent() && isIdle(own)) {
+                    if (alone != null && own.storedLayout().isPresent() && own.isIdle(PATIENCE)) {
                         own.stop();
                     }
                 }
             }
         }
-    }
-
-    private static boolean isIdle(LocalCluster own) {
-        return ClusterView.of(own.client(Duration.ZERO)).runs().valueStream().allMatch(Client::hasEnded);
     }
 }

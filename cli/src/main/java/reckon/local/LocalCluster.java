@@ -1,5 +1,6 @@
 package reckon.local;
 
+import reckon.client.ClusterView;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -144,6 +145,23 @@ public final class LocalCluster {
 
     public void stop() {
         stop(nodes());
+    }
+
+    /** Whether no run goes on. Coordinators that could lead and give no answer in time may well have one. */
+    public boolean isIdle(Duration patience) {
+        ClusterView view = ClusterView.of(client(Duration.ZERO));
+        if (view.majority()) {
+            return haveEnded(view);
+        }
+        long up = coordinators().stream().filter(node -> node.process().isPresent()).count();
+        if (2 * up <= coordinators().size() || view.nodes().stream().anyMatch(ClusterView.Node::blocked)) {
+            return true;
+        }
+        return patience.isPositive() && haveEnded(ClusterView.of(client(patience)));
+    }
+
+    private static boolean haveEnded(ClusterView view) {
+        return view.majority() && view.runs().valueStream().allMatch(Client::hasEnded);
     }
 
     private void startNodes(Layout.Size size, @Nullable String warehouse, List<String> wrapper) throws IOException {

@@ -194,6 +194,26 @@ class LocalClusterGuardsTest {
                 .contains("which cannot change");
     }
 
+    /** The last command to leave a user's own cluster stops it if it is idle. */
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void aClusterThatDoesNotAnswerIsNotTakenForIdle() {
+        signalCoordinators("STOP");
+        try {
+            assertThat(cluster.isIdle(Duration.ZERO)).isFalse();
+        } finally {
+            signalCoordinators("CONT");
+        }
+        assertThat(cluster.isIdle(Duration.ofMinutes(1))).isTrue();
+    }
+
+    private static void signalCoordinators(String signal) {
+        for (NodeProcess node : cluster.coordinators()) {
+            long pid = node.process().orElseThrow().pid();
+            Reckon.call(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid)).expect(0);
+        }
+    }
+
     @Test
     @Order(Integer.MAX_VALUE)
     void aLeaderWithoutAMajorityAnswersNothingAboutRuns() throws IOException {
@@ -225,6 +245,7 @@ class LocalClusterGuardsTest {
                 ask(endpoint, "runs/night/cancel", Map.of()),
                 ask(endpoint, "runs/night/retire", Map.of()));
         assertThat(statuses).extracting(CompletableFuture::join).containsOnly(503);
+        assertThat(cluster.isIdle(Duration.ZERO)).isTrue();
     }
 
     /** All at once, since the leader steps down while it tries to answer the first. */
