@@ -166,8 +166,27 @@ final class Publisher implements AutoCloseable {
             if (!isInStep) {
                 requireInStep();
             }
-            custody.requireWritable();
+            awaitWritable();
         });
+    }
+
+    /** A submission waits for the next leader, which may do better, unless the others have had their turn. */
+    private void awaitWritable() {
+        long giveUp = System.nanoTime() + HAND_OVER_AFTER.plus(Majority.TIMEOUT).toNanos();
+        while (true) {
+            try {
+                custody.requireWritable();
+                return;
+            } catch (ReckonException e) {
+                if (e.kind() == ReckonException.Kind.DISK_FULL || hasComeRound || System.nanoTime() - giveUp > 0) {
+                    throw e;
+                }
+            }
+            var _ = changes.await(BETWEEN_LOOKS, this::isClosed);
+            if (isClosed()) {
+                throw majority.notLeader();
+            }
+        }
     }
 
     /** Returns how many runs the ledger has learnt. Blocks. */

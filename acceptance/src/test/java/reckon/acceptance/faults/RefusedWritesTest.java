@@ -1,5 +1,6 @@
 package reckon.acceptance.faults;
 
+import org.apache.commons.io.function.Uncheck;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,7 +106,7 @@ class RefusedWritesTest {
     }
 
     @Test
-    void leaderThatMayNotRetireARunNamesTheProblem() throws IOException {
+    void leaderThatMayNotRetireARunNamesTheProblemAndHoldsASubmission() throws IOException {
         try (FaultyProxy door = door();
                 Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
             cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
@@ -113,8 +114,16 @@ class RefusedWritesTest {
             onWrite.set(Fault.DENY);
             var retired = Wait.inBackground(() -> cluster.client().post("/v1/runs/monday/retire", Map.of()));
             cluster.awaitRun("monday", "waiting_for", "the warehouse fails");
+            var submitted = Wait.inBackground(() -> Uncheck.get(() -> cluster.submit("tuesday", "INV")));
+            cluster.awaitStatus(
+                    "the submission has come", status -> status.toString().contains("tuesday"));
+            int tries = door.faults.get();
+            Wait.until("writes were tried again and again", () -> door.faults.get() > tries + 8);
+            assertThat(submitted).isNotDone();
             onWrite.set(Fault.NONE);
             Wait.resultOf(retired);
+            Wait.resultOf(submitted);
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
         }
     }
 
