@@ -9,9 +9,6 @@ drawn. Status shows them from the logbook's entry on, and later runs number mean
 Withholding numbers until a run is visible, and holding all later runs until then, would allow it. That needs a series to move back, which no stored change can do,
 and a published run whose files are lost a moment later leaves the same gap. `LostStagingTest`.
 
-A run that has lost only its files cannot be made again by a later release with another plan format. It could be planned anew from its request, and
-checked against the record of its input. That was not built, and has no test: the runbook has every run end before an upgrade.
-
 ## A commit of 0.3.0 or 0.4.0 whose outcome nothing shows
 
 Those releases logged the request to commit, judged it in opposite ways for some nights, and showed numbers before the warehouse had them. Take one log that ends with such a request,

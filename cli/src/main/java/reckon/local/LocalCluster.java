@@ -1,6 +1,5 @@
 package reckon.local;
 
-import reckon.client.ClusterView;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
 import reckon.api.Release;
 import reckon.client.Client;
+import reckon.client.ClusterView;
 import reckon.client.Endpoint;
 import reckon.input.InputRoots;
 import reckon.net.Address;
@@ -153,7 +153,9 @@ public final class LocalCluster {
         if (view.majority()) {
             return haveEnded(view);
         }
-        long up = coordinators().stream().filter(node -> node.process().isPresent()).count();
+        long up = coordinators().stream()
+                .filter(node -> node.process().isPresent())
+                .count();
         if (2 * up <= coordinators().size() || view.nodes().stream().anyMatch(ClusterView.Node::blocked)) {
             return true;
         }

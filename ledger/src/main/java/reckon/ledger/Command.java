@@ -74,7 +74,10 @@ public sealed interface Command {
      */
     record Submit(String ticket, Admit admit) implements Command {}
 
-    /** Gives a queued run a plan for what {@code published/} shows now. Answered by {@link Reply.Changed}. */
+    /**
+     * Gives a queued run a plan for what {@code published/} shows now, or one that is being made again a plan of this
+     * release. Answered by {@link Reply.Changed}.
+     */
     record Replan(String runId, long term, Admit admit) implements Step {}
 
     /**

@@ -45,6 +45,8 @@ final class RunSteps {
             case Command.Fail fail when isRemaking(run) -> unpublished.failRemake(run, fail.error());
             case Command.Fail fail -> fail(run, fail.error(), fail.summary());
             case Command.TurnAway away -> turnAway(run, away.error(), "");
+            case Command.Replan replan
+            when isRemaking(run) -> unpublished.replan(run, replan.admit().plan());
             case Command.Replan replan -> admissions.replan(run, replan.admit());
             case Command.Agree agree -> agree(run, agree);
             case Command.Restart restart -> restart(run, restart.execution());

@@ -54,6 +54,14 @@ final class Unpublished {
         return new Reply.Changed(run);
     }
 
+    /** Only the plan changes. What was agreed under the former one does not count. */
+    Reply replan(Run run, byte[] plan) {
+        Execution last = book.execution(run.id()).orElseThrow();
+        book.plan(run.id(), plan, last.seen());
+        book.begin(run.id(), last.number() + 1, last.series());
+        return new Reply.Changed(run);
+    }
+
     /** Only the files change. Clients have seen the numbers. */
     Reply remade(Run run, Command.Publish publish) {
         SortedMap<String, Long> counts = new TreeMap<>();

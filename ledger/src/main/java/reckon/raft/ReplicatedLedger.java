@@ -138,7 +138,8 @@ public final class ReplicatedLedger implements AutoCloseable {
 
     /** One at a time, and from the members as they are then, so that none undoes another. */
     private synchronized CompletableFuture<Void> swapInTurn(String oldId, Member fresh) {
-        lastSwap = lastSwap.exceptionally(_ -> null).thenComposeAsync(_ -> swap(oldId, fresh), Thread::startVirtualThread);
+        lastSwap =
+                lastSwap.exceptionally(_ -> null).thenComposeAsync(_ -> swap(oldId, fresh), Thread::startVirtualThread);
         return lastSwap;
     }
 

@@ -24,13 +24,31 @@ record AdmittedPlan(
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
     private static final StoredFormat FORMAT = new StoredFormat(4);
 
+    private static final int FIRST_WITH_REQUEST = 2;
+
+    private record Requested(PipelineRequest request) {}
+
     byte[] encode() {
         return FORMAT.pack(this);
     }
 
+    static boolean isOfThisRelease(byte[] bytes) {
+        return bytes.length > 0 && bytes[0] == FORMAT.version();
+    }
+
     static AdmittedPlan decode(byte[] bytes) {
+        return unpack(FORMAT, bytes, AdmittedPlan.class);
+    }
+
+    /** Also of the plans of earlier releases. */
+    static PipelineRequest requestOf(byte[] bytes) {
+        return unpack(new StoredFormat(FORMAT.version(), FIRST_WITH_REQUEST), bytes, Requested.class)
+                .request();
+    }
+
+    private static <T> T unpack(StoredFormat format, byte[] bytes, Class<T> type) {
         try {
-            return FORMAT.unpack(bytes, AdmittedPlan.class, "It");
+            return format.unpack(bytes, type, "It");
         } catch (ReckonException | JacksonException e) {
             throw new ReckonException(
                     ReckonException.Kind.DATA,

@@ -8,7 +8,11 @@ record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admiss
         publisher.start();
         scheduler.start();
         Admission admission = new Admission(services, publisher, scheduler);
-        Chores.start("replanning", services, publisher, new Replanning(services.majority(), admission, term));
+        Chores.start(
+                "replanning",
+                services,
+                publisher,
+                new Replanning(services.majority(), admission, new CommittedPlans(services, scheduler), term));
         Chores.start(
                 "retiring",
                 services,

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
 import reckon.ledger.Command;
@@ -12,7 +13,10 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 
-/** Plans a queued run again when its turn has come, and {@code published/} no longer shows what its plan has seen. */
+/**
+ * Plans a queued run again when its turn has come, and {@code published/} no longer shows what its plan has seen. Also
+ * a run that is to be made again, and has the plan of another release.
+ */
 final class Replanning implements Chores.Chore {
     private static final int MOST_TRIES = 10;
 
@@ -24,10 +28,12 @@ final class Replanning implements Chores.Chore {
 
     private final Majority majority;
     private final Admission admission;
+    private final CommittedPlans committed;
     private final long term;
     private final Map<String, Integer> failures = new ConcurrentHashMap<>();
 
-    Replanning(Majority majority, Admission admission, long term) {
+    Replanning(Majority majority, Admission admission, CommittedPlans committed, long term) {
+        this.committed = committed;
         this.majority = majority;
         this.admission = admission;
         this.term = term;
@@ -36,10 +42,19 @@ final class Replanning implements Chores.Chore {
     @Override
     public List<Run> due(LedgerView view) {
         List<Run> undecided = view.undecided();
-        failures.keySet().retainAll(undecided.stream().map(Run::id).toList());
-        return undecided.stream()
-                .filter(run ->
-                        run.state() == Run.State.QUEUED && view.obstacleOf(run).isEmpty())
+        List<Run> remaking = view.remaking();
+        failures.keySet()
+                .retainAll(Stream.concat(undecided.stream(), remaking.stream())
+                        .map(Run::id)
+                        .toList());
+        return Stream.concat(
+                        undecided.stream()
+                                .filter(run -> run.state() == Run.State.QUEUED
+                                        && view.obstacleOf(run).isEmpty()),
+                        remaking.stream()
+                                .filter(run -> view.execution(run.id())
+                                        .filter(execution -> !AdmittedPlan.isOfThisRelease(execution.plan()))
+                                        .isPresent()))
                 .toList();
     }
 
@@ -51,13 +66,10 @@ final class Replanning implements Chores.Chore {
         }
         boolean readsWorkersDisks = false;
         try {
-            AdmittedPlan first = Unplanned.is(run) ? null : AdmittedPlan.decode(execution.plan());
-            PipelineRequest request = first == null ? Unplanned.decode(execution.plan()) : first.request();
+            PipelineRequest request =
+                    Unplanned.is(run) ? Unplanned.decode(execution.plan()) : AdmittedPlan.requestOf(execution.plan());
             readsWorkersDisks = request.inputOnWorkers();
-            Command.Admit plan = admission.planAgain(
-                    submissionOf(run, request),
-                    first == null ? null : new PinnedInput(first.stages().sources()));
-            majority.require(new Command.Replan(run.id(), term, plan));
+            majority.require(new Command.Replan(run.id(), term, planOf(run, execution, request)));
         } catch (NotLeaderException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -66,10 +78,25 @@ final class Replanning implements Chores.Chore {
             }
             String error = e instanceof ReckonException known ? known.getMessage() : e.toString();
             majority.apply(
-                    e instanceof ReckonException known && known.kind() == ReckonException.Kind.USAGE
+                    e instanceof ReckonException known
+                                    && known.kind() == ReckonException.Kind.USAGE
+                                    && !run.state().isCommitted()
                             ? new Command.TurnAway(run.id(), term, error)
                             : new Command.Fail(run.id(), term, error, ""));
         }
+    }
+
+    private Command.Admit planOf(Run run, Execution execution, PipelineRequest request) {
+        Submission submission = submissionOf(run, request);
+        if (run.state().isCommitted()) {
+            return committed.planOf(run, submission, execution.seen());
+        }
+        return admission.planAgain(
+                submission,
+                Unplanned.is(run)
+                        ? null
+                        : new PinnedInput(
+                                AdmittedPlan.decode(execution.plan()).stages().sources()));
     }
 
     /** A machine that is away takes its files along, which can show as any mistake in the input. */

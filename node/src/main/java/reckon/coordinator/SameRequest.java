@@ -26,9 +26,7 @@ final class SameRequest {
             return FormerDigests.digest(request, filesOf(run, services)).equals(run.digest());
         }
         byte[] plan = open.get().plan();
-        PipelineRequest first = Unplanned.is(run)
-                ? Unplanned.decode(plan)
-                : AdmittedPlan.decode(plan).request();
+        PipelineRequest first = Unplanned.is(run) ? Unplanned.decode(plan) : AdmittedPlan.requestOf(plan);
         return first.sql().equals(request.sql())
                 && first.variables().equals(request.variables())
                 && first.timeZone().equals(request.timeZone());

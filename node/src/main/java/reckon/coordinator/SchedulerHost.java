@@ -229,6 +229,10 @@ final class SchedulerHost implements AutoCloseable {
         if (earlier != null && earlier.execution().number() == execution.number()) {
             return;
         }
+        if (run.state().isCommitted() && !AdmittedPlan.isOfThisRelease(execution.plan())) {
+            // Replanning gives it another.
+            return;
+        }
         ActiveRun started;
         try {
             started = new ActiveRun(run, execution, AdmittedPlan.decode(execution.plan()), services.warehouseAddress());

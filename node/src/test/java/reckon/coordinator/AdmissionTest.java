@@ -302,6 +302,48 @@ class AdmissionTest {
         }
     }
 
+    @Test
+    void committedRunThatLostItsFilesIsMadeAgainThoughAnEarlierReleasePlannedIt() throws Exception {
+        CoordinatorConfig config = initialized();
+        Path warehouse = folder.resolve("warehouse");
+        Path input = Files.createDirectory(folder.resolve("in"));
+        Path file = Files.writeString(input.resolve("a.csv"), "id\n2\n3\n4\n");
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        Map<String, String> monday =
+                run("monday", UNBILLED.replace("range(3) t(id)", "read_csv('in/*.csv', types = {id: 'BIGINT'})"), null);
+        try (var _ = worker(config, "worker", (_, _, _) -> {});
+                HttpClient http = HttpClient.newHttpClient()) {
+            Api api = new Api(http, config);
+            try (var _ = new CoordinatorNode(config, warehouse.toString())) {
+                api.answer("runs", run("sunday", UNBILLED, null));
+                api.awaitStatus("\"published\"");
+                api.answer("runs", run("endless", ENDLESS, null));
+                api.answer("runs", monday);
+                Files.createFile(warehouse.resolve("monday"));
+                api.answer("runs/endless/cancel", Map.of());
+                api.awaitStatus("\"committed\"");
+            }
+            Files.move(folder.resolve("warehouse.staging"), folder.resolve("lost"));
+            Files.delete(warehouse.resolve("monday"));
+            EarlierRelease.plan(config, "monday");
+            Files.writeString(input.resolve("late.csv"), "id\n9\n");
+            Files.writeString(file, "id\n2\n3\n5\n");
+            try (var _ = new CoordinatorNode(config, warehouse.toString())) {
+                assertThat(api.awaitStatus("reckon void monday")).contains("in/a.csv has changed since the commit");
+                assertThat(api.error(monday)).contains("already has a run");
+                Files.writeString(file, "id\n2\n3\n4\n");
+                api.answer("runs/monday?wait=25", null);
+                assertThat(api.answer("runs/monday", null).path("state").asString(""))
+                        .isEqualTo("published");
+                api.answer("runs", run("check", """
+                        CREATE TABLE t AS SELECT next_number('FIT', row_number() OVER (ORDER BY id)) AS fit
+                        FROM 'published/*/lines/*.parquet' WHERE n = id + 1""", null));
+                assertThat(api.answer("runs/check?wait=25", null).at("/series/FIT/last"))
+                        .hasToString("5");
+            }
+        }
+    }
+
     private CoordinatorConfig initialized() throws IOException {
         Credentials credentials = Certificates.create(folder.resolve("credentials"), List.of());
         var config = new CoordinatorConfig(
@@ -361,6 +403,17 @@ class AdmissionTest {
             while (answer("status", null).path("workers").size() < count && System.nanoTime() - giveUp < 0) {
                 Thread.sleep(50);
             }
+        }
+
+        String awaitStatus(String text) throws Exception {
+            long giveUp = System.nanoTime() + PATIENCE.toNanos();
+            String status = "";
+            while (!status.contains(text) && System.nanoTime() - giveUp < 0) {
+                Thread.sleep(50);
+                status = answer("status", null).toString();
+            }
+            assertThat(status).contains(text);
+            return status;
         }
 
         String error(Map<String, String> run) throws Exception {

@@ -210,7 +210,8 @@ class LocalClusterGuardsTest {
     private static void signalCoordinators(String signal) {
         for (NodeProcess node : cluster.coordinators()) {
             long pid = node.process().orElseThrow().pid();
-            Reckon.call(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid)).expect(0);
+            Reckon.call(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid))
+                    .expect(0);
         }
     }
 

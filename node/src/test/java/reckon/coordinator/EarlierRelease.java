@@ -1,0 +1,55 @@
+package reckon.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import reckon.ledger.Command;
+import reckon.ledger.Execution;
+import reckon.ledger.Witness;
+import reckon.plan.StoredFormat;
+import reckon.raft.LedgerListener;
+import reckon.raft.Outcome;
+import reckon.raft.ReplicatedLedger;
+
+/** Leaves the ledger of a stopped coordinator as a release with another form of plans would have. */
+final class EarlierRelease implements LedgerListener {
+    private volatile long term;
+
+    private EarlierRelease() {}
+
+    /** @param key of a committed run */
+    static void plan(CoordinatorConfig config, String key) {
+        EarlierRelease listener = new EarlierRelease();
+        try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), listener)) {
+            Keeper.await(
+                    () -> ledger.submit(new Command.NoOp(), Majority.TIMEOUT).join() instanceof Outcome.Applied
+                            && listener.term > 0);
+            Majority majority = new Majority(config.id(), ledger);
+            String id = majority.read(view -> view.run(key)).orElseThrow().id();
+            Execution last = majority.read(view -> view.execution(id)).orElseThrow();
+            byte[] plan = new StoredFormat(2)
+                    .pack(Map.of("request", AdmittedPlan.decode(last.plan()).request(), "stages", "of another form"));
+            majority.require(new Command.MakeAgain(id, listener.term, last.number()));
+            majority.require(
+                    new Command.Replan(id, listener.term, new Command.Admit(key, "", true, false, 0, 0, plan)));
+            assertThat(majority.read(view -> view.execution(id)).orElseThrow().plan())
+                    .isEqualTo(plan);
+        }
+    }
+
+    @Override
+    public void leadershipGained(long newTerm) {
+        term = newTerm;
+    }
+
+    @Override
+    public void leadershipLost() {}
+
+    @Override
+    public void changed() {}
+
+    @Override
+    public Witness witness() {
+        return (_, _, _) -> Witness.Trace.UNKNOWN;
+    }
+}
