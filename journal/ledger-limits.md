@@ -9,15 +9,11 @@ drawn. Status shows them from the logbook's entry on, and later runs number mean
 Withholding numbers until a run is visible, and holding all later runs until then, would allow it. That needs a series to move back, which no stored change can do,
 and a published run whose files are lost a moment later leaves the same gap. `LostStagingTest`.
 
-## A commit of 0.3.0 or 0.4.0 whose outcome nothing shows
+## A commit of 0.3.0 that 0.4.0 judges otherwise, and whose outcome nothing shows
 
-Those releases logged the request to commit, judged it in opposite ways for some nights, and showed numbers before the warehouse had them. Take one log that ends with such a request,
-and a warehouse that is lost or has only a record which another run may have written. If it was committed, a client may hold its numbers, and freeing them repeats them. If it was refused,
-publishing it bills a night twice. The stored samples have both cases, `feb-01` and `apr-02`. Staged files do not tell, since a leader that dies at the refusal leaves them too. So the run fails and
-its numbers stay used, which is a gap. `UnknownVerdictTest`.
-
-That is no proof that it cannot be mended. The nights of 0.4.0 have a field, `possibleEvents`, that those of 0.3.0 lack, so a commit's bytes can show which release wrote it, at least where the field is set.
-The commit could then be judged again by a frozen copy of that release's rule. That takes both releases' comparisons of nights, and was not built.
+[Every other commit is decided](bug-unknown-commit-of-a-former-leader.md). Release 0.4.0 judged the entries of 0.3.0 anew, and its start leaves no mark in the log. Take the stored log
+of 0.3.0 up to the commit of `feb-01`. The build of 0.3.0 commits that night, and its client holds the numbers 13 to 15. The build of 0.4.0, given the same bytes, refuses it as a second
+bill. Freeing the numbers repeats them in the first case, and publishing the run breaks the word of the second. So the run fails and its numbers stay used, which is a gap. `UnknownVerdictTest`.
 
 ## A poll without a ticket
 

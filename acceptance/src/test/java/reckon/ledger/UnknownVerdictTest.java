@@ -17,9 +17,12 @@ import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
 
-/** The stored log of release 0.4.0, as if its leader had died at the commit of a night, and the warehouse were lost. */
+/**
+ * The stored log of release 0.3.0, as if its leader had died at the commit of a night that 0.4.0 judges otherwise, and the
+ * warehouse were lost.
+ */
 class UnknownVerdictTest {
-    private static final Path SAMPLE = Path.of("../ledger/src/test/resources/release-0.4.0");
+    private static final Path SAMPLE = Path.of("../ledger/src/test/resources/release-0.3.0");
     private static final int HEADER_BYTES = 17;
 
     @Test
@@ -32,13 +35,13 @@ class UnknownVerdictTest {
             replica.apply(entry.getIndex(), entry.getTerm(), bytes);
             FormerCommand command = commandOf(entry);
             last = command instanceof FormerCommand.Admit admit ? admit.key() : last;
-            if (last.equals("apr-02") && command instanceof FormerCommand.Publish) {
+            if (last.equals("feb-01") && command instanceof FormerCommand.Publish) {
                 upgraded = upgrade(replica);
                 break;
             }
         }
         assertThat(upgraded).isNotNull();
-        assertThat(upgraded.run("apr-02").orElseThrow().result().error()).contains("are given to no run");
+        assertThat(upgraded.run("feb-01").orElseThrow().result().error()).contains("are given to no run");
         long end = upgraded.series().getOrDefault("INV", 0L);
         long used = upgraded.runs().stream()
                 .flatMap(run -> Stream.ofNullable(run.result().drawn().get("INV")))

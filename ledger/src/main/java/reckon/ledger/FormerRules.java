@@ -23,11 +23,12 @@ final class FormerRules {
 
     private final Book book;
     private final FormerRuns runs;
+    private final FormerTwins twins;
     private final FormerSteps steps;
     /** The ids that entries name, so a leader has seen these runs admitted. */
     private final Set<String> named;
 
-    FormerRules(Book book, List<Entry> tail, Witness witness) {
+    FormerRules(Book book, byte @Nullable [] snapshot, List<Entry> tail, Witness witness) {
         this.book = book;
         named = tail.stream()
                 .<String>mapMulti((entry, ids) -> {
@@ -37,7 +38,8 @@ final class FormerRules {
                 })
                 .collect(toSet());
         runs = new FormerRuns(book);
-        steps = new FormerSteps(book, runs, new FormerVerdicts(book, runs, witness));
+        twins = new FormerTwins(runs, snapshot);
+        steps = new FormerSteps(book, runs, new FormerVerdicts(book, runs, twins, witness));
     }
 
     void apply(Entry entry, List<Entry> later) {
@@ -75,7 +77,7 @@ final class FormerRules {
                     book.advanceSeries(name, last);
                 }
             }
-            case FormerCommand.CatchUp(List<Receipt> receipts) -> catchUp(receipts);
+            case FormerCommand.CatchUp(List<Receipt> receipts) -> catchUp(receipts, entry);
             case FormerCommand.Identify(String ledgerId) -> book.identify(ledgerId);
             case FormerCommand.NoOp _ -> {}
         }
@@ -125,7 +127,7 @@ final class FormerRules {
         }
     }
 
-    private void catchUp(List<Receipt> receipts) {
+    private void catchUp(List<Receipt> receipts, Entry entry) {
         List<Receipt> unknown = receipts.stream()
                 .filter(receipt -> book.runById(receipt.runId())
                         .filter(run -> knows(run, receipt))
@@ -137,6 +139,7 @@ final class FormerRules {
         if (!unknown.isEmpty()) {
             book.undecided().forEach(run -> steps.fail(run, "The ledger was recovered from its warehouse", ""));
         }
+        twins.noteLearnt(unknown, entry);
         for (Receipt receipt : unknown) {
             receipt.seriesEnds().forEach(book::advanceSeries);
             book.put(Run.of(receipt));

@@ -50,6 +50,10 @@ record FormerRuns(Book book) {
                         .anyMatch(path -> shows(run, path));
     }
 
+    boolean isLeftOutBy(Run run, PublishedPath path) {
+        return isReplaced(run.key()) || shows(run, path);
+    }
+
     private boolean shows(Run run, PublishedPath path) {
         Stream<String> keys = isReplaced(run.key())
                 ? Stream.of(run.key()).filter(path::names)

@@ -68,7 +68,7 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
             case FormerCommand.Publish publish
             when isRemaking(run) -> executing(run, publish.execution()).ifPresent(_ -> remade(run, publish));
             case FormerCommand.Publish publish ->
-                executing(run, publish.execution()).ifPresent(running -> publish(running, publish, later));
+                executing(run, publish.execution()).ifPresent(running -> publish(running, publish, entry, later));
             case FormerCommand.MakeAgain again ->
                 book.execution(run.id())
                         .filter(last -> run.state() == State.COMMITTED && last.number() == again.execution())
@@ -95,7 +95,7 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
                         && executionOf(run).number() == number);
     }
 
-    private void publish(Run run, FormerCommand.Publish publish, List<Entry> later) {
+    private void publish(Run run, FormerCommand.Publish publish, Entry entry, List<Entry> later) {
         SortedMap<String, Long> series = book.series();
         SortedMap<String, Receipt.Numbers> drawn = new TreeMap<>();
         boolean valid = runs.mayReplace(run.profile());
@@ -113,8 +113,11 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
             return;
         }
         Night night = publish.night();
-        switch (verdicts.on(night == null ? run : run.billing(night), drawn, later)) {
-            case Verdict.Committed _ -> commit(night == null ? run : run.billing(night.kept()), drawn, publish);
+        switch (verdicts.on(night == null ? run : run.billing(night), drawn, entry, later)) {
+            case Verdict.Committed _ -> {
+                verdicts.twins().noteCommit(run, entry);
+                commit(night == null ? run : run.billing(night.kept()), drawn, publish);
+            }
             case Verdict.Refused(String error) -> {
                 book.note(new Refusal(
                         run.key(),

@@ -16,9 +16,9 @@ import reckon.plan.night.Night;
 
 /**
  * Whether a commit in a log of stored format 2 was refused as a second bill. Releases 0.3.0 and 0.4.0 judged that
- * differently, and an entry does not say whose it is. So it is not judged again, but read from what followed. It is frozen.
+ * differently, so it is read from what followed, and judged again only where nothing shows it. It is frozen.
  */
-record FormerVerdicts(Book book, FormerRuns runs, Witness witness) {
+record FormerVerdicts(Book book, FormerRuns runs, FormerTwins twins, Witness witness) {
     private static final Verdict COMMITTED = new Verdict.Committed();
     private static final Verdict REFUSED = new Verdict.Refused(
             "This night is already billed, as the release before the upgrade judged. Submit it again to see by which run.");
@@ -33,7 +33,7 @@ record FormerVerdicts(Book book, FormerRuns runs, Witness witness) {
     }
 
     /** @param run with the night that it was to be committed with */
-    Verdict on(Run run, SortedMap<String, Numbers> drawn, List<Entry> later) {
+    Verdict on(Run run, SortedMap<String, Numbers> drawn, Entry commit, List<Entry> later) {
         Night night = run.profile().night();
         if (night == null
                 || night.mayOverlap()
@@ -47,7 +47,9 @@ record FormerVerdicts(Book book, FormerRuns runs, Witness witness) {
                         .filter(FormerCommand.MakeAgain.class::isInstance)
                         .findFirst()
                         .map(_ -> COMMITTED))
-                .orElseGet(() -> byWarehouse(run, night, drawn, later));
+                .or(() -> byWarehouse(run, night, later))
+                .or(() -> twins.wasRefused(run, drawn.keySet(), commit).map(refused -> refused ? REFUSED : COMMITTED))
+                .orElseGet(() -> unknown(drawn));
     }
 
     static boolean reachedWarehouse(Run run, List<Entry> later) {
@@ -119,16 +121,16 @@ record FormerVerdicts(Book book, FormerRuns runs, Witness witness) {
                         && start.name().equals(name));
     }
 
-    private Verdict byWarehouse(Run run, Night night, SortedMap<String, Numbers> drawn, List<Entry> later) {
+    private Optional<Verdict> byWarehouse(Run run, Night night, List<Entry> later) {
         boolean isOwnRecord = book.runs().stream()
                         .map(other -> other.profile().night())
                         .noneMatch(other -> other != null && other.input().equals(night.input()))
                 && later.stream().noneMatch(entry -> mayHaveWritten(entry.command(), run, night));
         return switch (witness.traceOf(book.warehouse().orElse(null), run, night.input())) {
-            case RUN -> COMMITTED;
-            case INPUT -> isOwnRecord ? COMMITTED : unknown(drawn);
-            case NONE -> night.input().isEmpty() ? unknown(drawn) : REFUSED;
-            case UNKNOWN -> unknown(drawn);
+            case RUN -> Optional.of(COMMITTED);
+            case INPUT -> Optional.of(COMMITTED).filter(_ -> isOwnRecord);
+            case NONE -> Optional.of(REFUSED).filter(_ -> !night.input().isEmpty());
+            case UNKNOWN -> Optional.empty();
         };
     }
 

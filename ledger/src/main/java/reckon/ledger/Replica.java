@@ -41,6 +41,7 @@ public final class Replica {
     private final List<Part> waiting = new ArrayList<>();
     private final List<FormerLog.Entry> formerTail = new ArrayList<>();
     private Book.@Nullable Stored formerSnapshot;
+    private byte @Nullable [] formerSnapshotBytes;
 
     public Replica() {
         book = new Book();
@@ -54,6 +55,7 @@ public final class Replica {
         } else {
             book = new Book();
             formerSnapshot = stored.book();
+            formerSnapshotBytes = snapshot;
             stored.book().ledgerIds().forEach(book::identify);
         }
     }
@@ -86,8 +88,8 @@ public final class Replica {
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         own.forEach(part -> whole.writeBytes(part.bytes()));
         if (format < FIRST_FORMAT_OF_DECISIONS) {
-            hold(new FormerLog.Entry(
-                    index, term, FORMAT.unpack(whole.toByteArray(), FormerCommand.class, what), parts));
+            byte[] command = whole.toByteArray();
+            hold(new FormerLog.Entry(index, term, FORMAT.unpack(command, FormerCommand.class, what), command, parts));
             return Optional.empty();
         }
         return Optional.of(store(submission, term, FORMAT.unpack(whole.toByteArray(), Decision.class, what)));
@@ -101,6 +103,7 @@ public final class Replica {
             return new Applied(submission, false, false, false);
         }
         formerSnapshot = null;
+        formerSnapshotBytes = null;
         formerTail.clear();
         book.advanceTo(decision.number());
         decision.changes().forEach(book::store);
@@ -125,7 +128,8 @@ public final class Replica {
 
     /** While it is present, no command can be judged and no snapshot taken. */
     public Optional<FormerLog> formerLog() {
-        return Optional.ofNullable(formerSnapshot).map(snapshot -> new FormerLog(snapshot, List.copyOf(formerTail)));
+        return Optional.ofNullable(formerSnapshot)
+                .map(snapshot -> new FormerLog(snapshot, formerSnapshotBytes, List.copyOf(formerTail)));
     }
 
     /** It can be used on another thread, while entries are applied here. */

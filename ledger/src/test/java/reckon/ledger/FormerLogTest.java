@@ -104,7 +104,7 @@ class FormerLogTest {
         "0.3.0, feb-01, RUN, COMMITTED, true",
         "0.3.0, apr-02, NONE, FAILED, false",
         "0.4.0, feb-01, NONE, FAILED, false",
-        "0.4.0, apr-02, UNKNOWN, FAILED, true"
+        "0.4.0, apr-02, UNKNOWN, COMMITTED, true"
     })
     void logThatEndsWithACommitIsReadWithTheWarehouse(
             String release, String key, Trace trace, Run.State state, boolean usesNumbers) throws IOException {
@@ -120,6 +120,40 @@ class FormerLogTest {
         LedgerView view = log.upgraded((_, _, _) -> trace).view();
         assertThat(view.run(key).orElseThrow().state()).isEqualTo(state);
         assertThat(view.series().get("INV") > last).isEqualTo(usesNumbers);
+    }
+
+    /** As if the leader had died at each commit in turn, and the warehouse were lost. */
+    @ParameterizedTest
+    @CsvSource({"0.3.0, true", "0.3.0, false", "0.4.0, true", "0.4.0, false"})
+    void commitThatLeftNoTraceIsJudgedAsItsReleaseDid(String release, boolean hasSnapshot) throws IOException {
+        List<LogEntryProto> entries = entriesOf(release);
+        List<String> judged = new ArrayList<>();
+        List<String> unknown = new ArrayList<>();
+        for (int last = 0; last < entries.size(); last++) {
+            if (!(commandOf(entries.get(last)) instanceof FormerCommand.Publish publish)
+                    || (hasSnapshot && entries.get(last).getIndex() <= SNAPSHOT_INDEX)) {
+                continue;
+            }
+            List<LogEntryProto> kept = entries.subList(0, last + 1);
+            Run run = (hasSnapshot ? fromSnapshot(release, kept) : replay(kept))
+                    .upgraded((_, _, _) -> Trace.UNKNOWN)
+                    .view()
+                    .runById(publish.runId())
+                    .orElseThrow();
+            if (run.result().error().contains("given to no run")) {
+                unknown.add(run.key());
+                continue;
+            }
+            judged.add(run.key());
+            assertThat(toldBy(release).runs())
+                    .filteredOn(told -> told.id().equals(run.id()))
+                    .singleElement()
+                    .extracting(Outcome::numbers)
+                    .as(run.key())
+                    .isEqualTo(Outcome.of(run).numbers());
+        }
+        assertThat(judged).contains("same-rows", "apr-01");
+        assertThat(unknown).isEqualTo(release.equals("0.3.0") ? List.of("feb-01", "apr-02") : List.of());
     }
 
     /** 0.4.0 refused that night. The record of its input may be that of the run which was then to bill it again. */
