@@ -4,7 +4,7 @@
 
 | It showed as | Cause | Fix | Case |
 |---|---|---|---|
-| The tariffs `1.1` and `1.10` were one group | The second stood beyond the sample | If the pipeline groups or matches by such a column, its scans let each number pass in one spelling only (`Unsampled`) | `csv-beyond-the-sample` |
+| The tariffs `1.1` and `1.10` were one group | The second stood beyond the sample | If the pipeline groups or matches by such a column, each number may have one spelling only (`Unsampled`) | `csv-beyond-the-sample` |
 | Revision 9 beat 10 | The column was empty in the sample, and so text | If the pipeline orders it, its first number fails the run | The same |
 | `max` gave 9.99 over 1234.05 | `12.5` beside `12.50` made the column codes, which may be ordered | It is text that holds numbers, which may not | `csv-two-spellings` |
 | A depot's times in UTC fell on the wrong day | Other files made the column a `TIMESTAMP`, which dropped the `Z` | Such a value is converted to the run's zone | `csv-zones` |
@@ -13,8 +13,14 @@
 **What lost.** Refusing at admission whenever such a column is grouped or ordered: `GROUP BY vat_rate` and `max(note)` are ordinary. Making `12.5` and `12.50` a number if the column also has
 `0.2`: that would merge codes that are now kept apart.
 
-**Cost.** Scans make a text of each value of such a column. A rate that one depot writes as `7.5` and another, beyond the sample, as `7.70` needs a declared type to be grouped by.
+**Cost.** Scans make a text of each value of such a column.
 
-So does `12.5` beyond a sample of `19.99` and `24.95`, as an independent tester (a model) found. Such a sample fits a writer that pads as well as one that does not, and no scan knows what the others
-meet, so only one of `12.5` and `12.50` can pass. Letting the shorter pass would refuse the other writer instead. Scans could report their spellings for the commit to compare; that was not built.
-`KnownInputIssuesTest` expects it to fail.
+## A price with fewer decimals was refused
+
+**Found by** an independent tester (a model): `SELECT DISTINCT *` failed at `12.5` beyond a sample of `19.99` and `24.95`, which 0.5.0 had read.
+
+**Cause.** No scan knew what the others met, so only one of `12.5` and `12.50` could pass. Letting the shorter pass would have refused the other kind of writer.
+
+**Fix.** Scans report the spellings that they meet (`Spellings`), and the commit fails only if a number has two. `reckon reference` compares them too. The case is `csv-spellings-beyond-the-sample`.
+
+**Cost.** A task reports up to 1,000 usual and 1,000 odd spellings. Beyond that an odd one still fails the run, and does so at its end. A column with so many values is seldom watched, since its sample shows amounts.

@@ -34,7 +34,6 @@ import reckon.columns.Batches;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Column;
 import reckon.plan.Lists;
-import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
@@ -280,28 +279,6 @@ class KnownInputIssuesTest {
             ExpectedToFail.because(
                     "it has the form of a second header",
                     () -> assertThat(failure).isNull());
-        }
-    }
-
-    @Test
-    void aPriceWithFewerDecimalsThanTheSamplesCanBeGroupedBy() throws IOException {
-        for (int depot = 10; depot < 50; depot++) {
-            write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");
-        }
-        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
-            Pipeline pipeline = Binder.bind(
-                    "a.sql",
-                    "CREATE TABLE t AS SELECT DISTINCT price FROM read_csv('*.csv')",
-                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
-                    catalog::pin);
-            Source watched = catalog.check(pipeline, pipeline.sources(), files(), _ -> true)
-                    .sources()
-                    .getFirst();
-            Throwable failure = catchThrowable(() -> scan(watched));
-            assertThat(Optional.ofNullable(failure).stream())
-                    .allMatch(refusal -> refusal.toString().contains("other decimals"));
-            ExpectedToFail.because(
-                    "another scan may meet 12.50", () -> assertThat(failure).isNull());
         }
     }
 }

@@ -33,6 +33,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
+import reckon.plan.night.Spellings;
 import reckon.planner.rewrite.ReadFields;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
@@ -53,6 +54,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final Path copies;
     private final Supplier<StagePlan> plan;
     private final Map<SourceSpec, String> tables = new HashMap<>();
+    private List<Spellings> spellings = List.of();
 
     /** @param plan the run's, which is asked for only if some of the input is bad */
     ReferenceInput(Path input, String warehouse, Path out, String timeZone, Supplier<StagePlan> plan)
@@ -139,14 +141,20 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     }
 
     private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter) {
-        List<String> files = Parallel.map(
+        record Copy(String glob, Spellings spellings) {}
+        List<Copy> made = Parallel.map(
                 IntStream.range(0, source.files().size()).boxed().toList(),
                 Runtime.getRuntime().availableProcessors(),
                 file -> {
                     Path copy = copies.resolve(UUID.randomUUID() + ".parquet");
-                    SourceCopy.write(root, source, file, read, filter, timeZone, copy);
-                    return Sql.glob(copy.toString());
+                    return new Copy(
+                            Sql.glob(copy.toString()),
+                            SourceCopy.write(root, source, file, read, filter, timeZone, copy));
                 });
+        List<Spellings> met = Lists.join(spellings, Lists.map(made, Copy::spellings));
+        Spellings.requireOneEach(met);
+        spellings = met;
+        List<String> files = Lists.map(made, Copy::glob);
         String select = Sql.commas(
                 all,
                 column -> "CAST(%s AS %s) AS %s"

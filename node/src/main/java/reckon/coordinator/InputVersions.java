@@ -16,6 +16,7 @@ import reckon.plan.TaskReport;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.night.Scanned;
+import reckon.plan.night.Spellings;
 import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
@@ -43,6 +44,7 @@ record InputVersions(Records records, InputFiles input) {
             requireAsCommitted(active.run(), night, sources, InputRecord.of(input.root(), sources, scans));
             return night;
         }
+        Spellings.requireOneEach(scans.stream().map(Scanned::spellings).toList());
         byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
         new Delivery(input, active.plan().request().expect()).requireFinished(sources);
 

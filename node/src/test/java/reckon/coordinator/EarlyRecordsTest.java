@@ -8,6 +8,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.RowSample;
 import reckon.plan.night.Scanned;
+import reckon.plan.night.Spellings;
 
 class EarlyRecordsTest {
     private final EarlyRecords records = new EarlyRecords();
@@ -33,6 +34,7 @@ class EarlyRecordsTest {
     }
 
     private static Scanned scanOf(String stamp) {
-        return new Scanned(0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)), RowSample.NONE);
+        return new Scanned(
+                0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)), RowSample.NONE, Spellings.NONE);
     }
 }

@@ -19,6 +19,7 @@ import reckon.plan.Split;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.RowSample;
 import reckon.plan.night.Scanned;
+import reckon.plan.night.Spellings;
 
 /** Reads a task's splits in their order, and gives the rows that pass every filter. */
 public final class Scanner implements BatchStream {
@@ -31,6 +32,7 @@ public final class Scanner implements BatchStream {
     private final Workspace workspace = Workspace.acquire();
     private final Optional<RowSampler> sampler;
     private final List<FileRead> reads = new ArrayList<>();
+    private Spellings spellings = Spellings.NONE;
     private boolean closed;
     private @Nullable OpenSplit current;
 
@@ -94,7 +96,13 @@ public final class Scanner implements BatchStream {
                 index,
                 Stream.concat(reads.stream(), unfinished).toList(),
                 sampler.map(taken -> taken.sample(inputRows(), !splits.hasMore()))
-                        .orElse(RowSample.NONE));
+                        .orElse(RowSample.NONE),
+                spellings());
+    }
+
+    /** Of what it has read so far. */
+    public Spellings spellings() {
+        return current == null ? spellings : Spellings.of(List.of(spellings, current.spellings()), Spellings.MOST);
     }
 
     @Override
@@ -144,6 +152,7 @@ public final class Scanner implements BatchStream {
             split.hashShareOf(splits.split());
         }
         reads.add(split.hashed());
+        spellings = spellings();
     }
 
     private int windowRows() {
@@ -155,6 +164,7 @@ public final class Scanner implements BatchStream {
         try (splits) {
             if (current != null) {
                 reads.add(current.hashed());
+                spellings = spellings();
             }
             current = null;
             if (!closed) {

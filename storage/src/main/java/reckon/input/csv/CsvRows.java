@@ -4,7 +4,6 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import reckon.input.csv.CsvDialect.Rejects;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
+import reckon.plan.night.Spellings;
 
 /** The good rows of a range of a CSV file. A bad one fails the scan with its line, or is left out as a reject. */
 final class CsvRows implements FileRows {
@@ -38,7 +38,7 @@ final class CsvRows implements FileRows {
     /** By position, the columns that must fit even if nothing reads them. */
     private final SortedMap<Integer, ColumnReader> checked = new TreeMap<>();
 
-    private final Map<Integer, Unsampled> watched = new HashMap<>();
+    private final Map<Integer, Unsampled> watched = new TreeMap<>();
 
     /** Those that were read, or checked, in this window. */
     private final BitSet converted = new BitSet();
@@ -200,6 +200,11 @@ final class CsvRows implements FileRows {
         if (endsFile) {
             ends.seeLast(rows, count, kept);
         }
+    }
+
+    @Override
+    public Spellings spellings() {
+        return Spellings.of(watched.values().stream().map(Unsampled::spellings).toList(), Spellings.MOST);
     }
 
     private void convertRest(int[] rows, int count, ColumnReader.Misfits misfits) {

@@ -4,10 +4,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import reckon.input.text.TypeDetection;
 import reckon.plan.Type;
+import reckon.plan.night.Spellings;
 import reckon.sql.Sql;
 
 /**
@@ -32,6 +35,9 @@ public final class Unsampled {
     private final Map<String, String> spellings = new HashMap<>();
 
     private final int leastDecimals;
+    private final SortedMap<String, String> usual = new TreeMap<>();
+    private final SortedMap<String, String> odd = new TreeMap<>();
+    private boolean whole = true;
 
     /** @param fractions those of the sample */
     Unsampled(CsvColumn column, int position, List<String> fractions) {
@@ -50,31 +56,42 @@ public final class Unsampled {
         for (int i = 0; i < count; i++) {
             Field field = records.field(rows[i], position, false);
             String text = field == null ? "" : field.toString().strip();
-            if (isText
-                    ? MISORDERED.test(text)
-                    : isRespelt(text.replace(column.spelling().point(), '.'))) {
+            if (isText ? MISORDERED.test(text) : isRespelt(text)) {
                 return Optional.of(records.describe(
                         rows[i],
                         column.name(),
                         BadRecord.shown(text) + " stands in the column " + Sql.identifier(column.name())
                                 + (isText
                                         ? ", which had no value in the sample and so is text. The pipeline orders it, and as text 9 is more than 10"
-                                        : ", which was detected as numbers, but with other decimals than the sample's values have. The pipeline could take two codes such as 1.1 and 1.10 for one")
+                                        : ", which was detected as numbers, and the sample has this number with other decimals. The pipeline could take two codes such as 1.1 and 1.10 for one")
                                 + ". Declare its type with the option types, as VARCHAR if text is meant"));
             }
         }
         return Optional.empty();
     }
 
-    /** Each number has one spelling that passes, so no two scans can pass two. */
-    private boolean isRespelt(String number) {
+    Spellings spellings() {
+        return new Spellings(usual, odd, whole);
+    }
+
+    /** Whether the sample spells it otherwise. If not, its spelling is noted, since another scan may meet another. */
+    private boolean isRespelt(String text) {
+        String number = text.replace(column.spelling().point(), '.');
         String significant = TypeDetection.significantPart(number, '.');
         if (significant == null || !FRACTION.test(number) || NO_CODE.test(number)) {
             return false;
         }
         String sampled = spellings.get(significant);
-        return sampled != null
-                ? !sampled.equals(number)
-                : decimalsOf(number) != Math.max(leastDecimals, decimalsOf(significant));
+        if (sampled != null && !sampled.equals(number)) {
+            return true;
+        }
+        boolean isUsual = sampled != null || decimalsOf(number) == Math.max(leastDecimals, decimalsOf(significant));
+        SortedMap<String, String> met = isUsual ? usual : odd;
+        if (met.size() < Spellings.MOST) {
+            met.computeIfAbsent(number, _ -> BadRecord.shown(text) + " in the column " + Sql.identifier(column.name()));
+        } else {
+            whole = whole && met.containsKey(number);
+        }
+        return false;
     }
 }

@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT DISTINCT wide FROM '*.csv.gz';

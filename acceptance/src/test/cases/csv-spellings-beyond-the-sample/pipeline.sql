@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT DISTINCT price FROM '*.csv.gz';
