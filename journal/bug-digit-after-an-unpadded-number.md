@@ -10,7 +10,7 @@
 A width kept in the plan lost on paper: branches of a `CASE` can differ, and whether a number fits is known only in its row.
 
 Whether an unmarked number ends its text is still read from its digits. So `no || '5'` passes for number 7 if `no` is `'2027-' || n` from an earlier view. The run passes only if that holds for all of its numbers.
-Any formula on the number counts as its check digits, even one that is always 5.
+A formula on the number counts as its check digits unless [it is constant arithmetic](bug-constant-passes-for-check-digits.md).
 
 ## What the fix refused at first
 

@@ -1,12 +1,15 @@
-# A filled template can run a number into other digits
+# A filled template could run a number into other digits
 
-**Found by** an independent tester (a model). **Open;** no fix was tried. 0.6.0 refused both forms.
+- **Found by** an independent tester (a model). 0.6.0 refused both forms, and 0.7.0 published them.
+- **How it showed.** `'Invoice {no}{depot}, ref {ref}'` passed the check for gaps once `{ref}` held `uuid()`. So did constant zeros in a placeholder after a padded number.
+  A developer (a model) then found that `{no}{depot}` also passed if any other placeholder was made from the number, and that a sound letter was refused if `uuid()` was filled in before the number.
+- **Cause.** A template is searched once, when it is filled, since a search at each step made a letter of 20 placeholders 25 times slower. A random value cannot be computed a second time,
+  so then it was not searched at all. The finished text does not show where a padded number ends, so its width was trusted even before zeros. Check digits counted wherever they stood.
+- **Fix.** `IsolateChoices` draws a template's random values in a step before it, so they are columns like any other. If a value is empty, starts with a zero or is a second one made from the number,
+  the template is filled once more with a seam before each value. That shows what follows the number.
+- **Test.** `ShownNumbersTest`: eight of nine new templates passed wrongly before, and three of five in `aTemplateMayHaveARandomValue` were refused.
+- **Cost.** Such a template is filled three times instead of twice. One with a random value now needs the check's join, unless an output has the plain number.
 
-**How it showed.** `'Invoice {no}{depot}, ref {ref}'` passed the check for gaps once `{ref}` held `uuid()`. So did constant zeros in a placeholder after a padded number.
-
-**Cause.** A template is searched once, when it is filled, since a search at each step made a letter of 20 placeholders 25 times slower. A random value cannot be computed a second time,
-so then it is not searched at all (`ShownNumbers.inTemplate`). `NumberTags.notJoined` trusts a width even before zeros.
-
-**Test.** `SqlLimitsTest.otherDigitsAfterANumberAreAGap`, expected to fail.
+A constant in place of the random value lost on paper: a digit would refuse `'-' || uuid()`, and a letter would pass `uuid()` itself.
 
 The same tester found that a collation inside a struct is followed, where DuckDB 1.5.1 ignores it. That is in the manual's differences and in `SqlLimitsTest`.

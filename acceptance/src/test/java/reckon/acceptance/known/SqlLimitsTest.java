@@ -84,12 +84,7 @@ class SqlLimitsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "n::VARCHAR || (n - n + 5)::VARCHAR",
-                "replace(replace(replace('{no}{k}, ref {ref}', '{no}', n::VARCHAR), '{k}', k::VARCHAR), '{ref}', uuid()::VARCHAR)",
-                "replace(replace('{no}{z}', '{no}', lpad(n::VARCHAR, 6, '0')), '{z}', '00')"
-            })
+    @ValueSource(strings = {"n || sign(n)", "n || if(n > 0, 5, 6)"})
     void otherDigitsAfterANumberAreAGap(String published) {
         String sql = START + """
                 CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n, k FROM t WHERE i < 3;

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.planner.PlanOptions;
 
@@ -112,6 +113,16 @@ class ShownNumbersTest {
                 "replace('2027-' || printf('%03d', n) || '-' || k, '-', '')",
                 "(printf('%06d', n) || n % 7)::BIGINT",
                 "replace(replace('{n}{y}', '{n}', printf('%03d', n)), '{y}', '2027')",
+                "replace(replace(replace('{n}{z}{k}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
+                "replace(replace(replace('{n}{z}{c}', '{n}', printf('%03d', n)), '{z}', '00'), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{k} {k}{z}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
+                "replace(replace('{n}-{z}', '{n}', printf('%03d', n)), '{z}', '00')",
+                "replace(replace('{n}{z}', '{n}', printf('%03d', n)), '{z}', '01')",
+                "replace(replace('{n}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{x}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR), '{x}', '')",
+                "n || (n * 31 + k) % 2",
+                "n || (98 - (k * 1000000 + n) * 100 % 97)",
+                "n || (n // 1000000)",
                 "SELECT no || k FROM (SELECT printf('INV-%03d', n) AS no, k FROM v WHERE k >= 0)",
                 "SELECT no || digit FROM (SELECT '2027' || n AS no, n % 7 AS digit FROM v WHERE k >= 0)",
                 "SELECT array_to_string(list(printf('%03d', n) ORDER BY n), '') FROM v",
@@ -198,6 +209,21 @@ class ShownNumbersTest {
                 "n || '0'",
                 "n || 5",
                 "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', 'x')",
+                "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', uuid()::VARCHAR)",
+                "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', (n % 7)::VARCHAR)",
+                "replace(replace('{no}{a}', '{no}', n::VARCHAR), '{a}', random()::VARCHAR)",
+                "replace(n || '{a}', '{a}', (random() * 9)::INTEGER::VARCHAR)",
+                "replace(replace('{no}{z}', '{no}', lpad(n::VARCHAR, 6, '0')), '{z}', '00')",
+                "replace(replace('{no}{z}', '{z}', '00'), '{no}', lpad(n::VARCHAR, 6, '0'))",
+                "replace(replace('{no}{z}00', '{no}', lpad(n::VARCHAR, 6, '0')), '{z}', '')",
+                "replace(replace(replace(k || '-{no}{z}{y}', '{y}', '0/27'), '{no}', printf('%06d', n)), '{z}', '0')",
+                "replace(lpad(n::VARCHAR, 6, '0') || '{z}', '{z}', '0')",
+                "n::VARCHAR || (n - n + 5)::VARCHAR",
+                "n || lpad((n * 97 % 97)::VARCHAR, 2, '0')",
+                "n || (n * 10 + k) % 10",
+                "n * 10 + n * 10 % 10",
+                "n * 10 + n - n + 5",
+                "SELECT no || digit FROM (SELECT 'A' || n AS no, n % 1 AS digit FROM v WHERE k >= 0)",
                 "('00' || printf('%06d', n) || '5')::BIGINT",
                 "trim(n::VARCHAR) || '5'",
                 "trim(n::VARCHAR) || k",
@@ -273,6 +299,22 @@ class ShownNumbersTest {
             })
     void anotherValueInItsPlaceIsAGap(String query) {
         assertThatThrownBy(() -> engine.run(pipeline(query), SPREAD)).hasMessageContaining("INV would have a gap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "replace(replace('{no} {ref}', '{no}', n::VARCHAR), '{ref}', uuid()::VARCHAR)",
+                "replace(replace('{no} {ref}', '{ref}', uuid()::VARCHAR), '{no}', n::VARCHAR)",
+                "replace(replace('{no}{ref}', '{no}', printf('%03d', n)), '{ref}', uuid()::VARCHAR)",
+                "replace(replace('{no}{ref}', '{no}', n::VARCHAR), '{ref}', if(k = 0, '/', '-') || uuid())",
+                "replace(replace('{no} {ref}', '{no}', n::VARCHAR), '{ref}', if(random() < 0.5, 'A', 'B') || uuid())"
+            })
+    void aTemplateMayHaveARandomValue(String letter) {
+        InProcess.Run run = engine.run(pipeline(letter + " AS letter, uuid() AS id"), SPREAD);
+        assertThat(RunningCluster.rows("SELECT count(DISTINCT right(letter, 36)) FILTER (right(letter, 36) <> id::VARCHAR) FROM '"
+                        + run.output() + "/result/*.parquet'"))
+                .containsExactly("120");
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import java.util.List;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Raising;
 import reckon.plan.Rel;
@@ -24,6 +25,10 @@ record IsolateChoices(Context context, Context.Site site) {
     }
 
     private Rel isolate(Rel rel) {
+        if (rel instanceof Rel.Project project
+                && project.assignments().stream().anyMatch(each -> hasRandomTemplate(each.value()))) {
+            return drawnFirst(project);
+        }
         if (Rels.makesChoice(rel)) {
             site.note(
                     "choices",
@@ -40,6 +45,28 @@ record IsolateChoices(Context context, Context.Site site) {
             return unnest(unnest);
         }
         return rel;
+    }
+
+    private static boolean hasRandomTemplate(Expr value) {
+        return NumberForms.fillsPlaceholder(value)
+                ? value.makesChoice()
+                : value.operands().stream().anyMatch(IsolateChoices::hasRandomTemplate);
+    }
+
+    /** The check for gaps fills a template a second time, so its random values must be columns. */
+    private Rel drawnFirst(Rel.Project project) {
+        List<Assignment> draws = new ArrayList<>();
+        List<Assignment> assignments =
+                Lists.map(project.assignments(), each -> new Assignment(each.column(), drawn(each.value(), draws)));
+        return new Rel.Project(isolate(Rel.Project.extend(project.input(), draws)), assignments);
+    }
+
+    private Expr drawn(Expr value, List<Assignment> draws) {
+        if (value instanceof Expr.Call call && call.isVolatile()) {
+            draws.add(new Assignment(context.columns.create(call.function(), call.type()), call));
+            return draws.getLast().column().ref();
+        }
+        return value.mapOperands(operand -> drawn(operand, draws));
     }
 
     /** The terms without a choice stay below it, where they can still move. Those after it that can raise do not. */

@@ -70,7 +70,8 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
         for (Expr term : terms) {
             if (term instanceof Expr.Call product
                     && product.function().equals("*")
-                    && terms.stream().skip(terms.indexOf(term) + 1L).anyMatch(numbers::isReadBy)) {
+                    && terms.stream().skip(terms.indexOf(term) + 1L).anyMatch(numbers::isReadBy)
+                    && numbers.isMadeFromThem(Expr.call("-", call.type(), call, product))) {
                 for (List<Expr> factors :
                         List.of(product.arguments(), product.arguments().reversed())) {
                     if (isPowerOfTen(factors.getLast())) {
@@ -147,8 +148,7 @@ record NumberForms(ShownNumbers numbers, Expr call, String function, List<Expr> 
         if (!fillsPlaceholder(call)) {
             return when(position == 0 && addsNone("0-9"), edited(given, shown));
         }
-        Shown kept = unlessNull(others(position), shown);
-        return when(position == 0, numbers.isMadeFromThem(arguments.getLast()) ? kept.withCheckDigits() : kept);
+        return when(position == 0, unlessNull(others(position), shown));
     }
 
     static boolean fillsPlaceholder(Expr value) {

@@ -16,6 +16,13 @@ final class NumberTags {
     static final Expr NONE = text(null);
     static final Expr SEPARATOR = text(",");
 
+    /** Stands before a value in a filled template. */
+    static final Expr SEAM = character(1);
+    /** Stands before a value that is made from the numbers. */
+    static final Expr OWN_SEAM = character(2);
+    /** Stands for a value that may be any digits. */
+    static final Expr UNKNOWN = character(3);
+
     private static final String HOLE = "\0";
     private static final String DIGITS = "split_part(split_part(tag, ':', -1), ' ', 1)";
     private static final String STAMP = "split_part(tag, ':', 1)";
@@ -57,6 +64,16 @@ final class NumberTags {
 
     static Expr withoutWidth(Expr tags) {
         return replaced(tags, text(FIXED_WIDTH), text(""));
+    }
+
+    /** In a filled template, a number loses its width before constant zeros, and ends at a value that is made from it. */
+    static Expr markedAtSeams(Expr seamed, Expr tags) {
+        String zeros = "'\\x01+0[0\\x01]*([^\\d\\x01-\\x03]|$)'";
+        String text = "replace(regexp_replace(" + HOLE + ", " + zeros + ", chr(4) || '\\1', 'g'), chr(1), '')";
+        String marked = "CASE WHEN contains(given.text, %1$s || chr(2)) THEN replace(tag, ' ', ' %2$s')"
+                + " WHEN contains(given.text, %1$s || chr(4)) THEN replace(tag, '%3$s', '') ELSE tag END";
+        String each = "lambda tag: " + marked.formatted(DIGITS, CHECK_DIGITS, FIXED_WIDTH);
+        return sql(let("'text': " + text, joined("list_transform(given.tags, " + each + ")")), Type.VARCHAR, seamed, tags);
     }
 
     static Expr onlyIf(Expr condition, Expr tags) {
@@ -214,6 +231,10 @@ final class NumberTags {
 
     private static Expr sql(String text, Type type, Expr... operands) {
         return new Expr.Template(List.of(text.split(HOLE, -1)), List.of(operands), type);
+    }
+
+    private static Expr character(int code) {
+        return Expr.call("chr", Type.VARCHAR, new Expr.Literal(Type.INTEGER, Integer.toString(code)));
     }
 
     private static Expr text(@Nullable String text) {

@@ -78,13 +78,16 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
         return showing.stream().anyMatch(place -> reads.contains(place.column()));
     }
 
-    /** As check digits are. The other fields of a struct that has a number are not. */
+    /** As check digits are. The other fields of a struct that has a number are not, nor is {@code n * 10 % 10}. */
     boolean isMadeFromThem(Expr value) {
         return switch (value) {
             case Expr.Ref(Column column) -> computed.contains(column) || isReadBy(value);
             case Expr.Call call
             when call.function().equals("struct_extract") -> !in(value).isEmpty();
-            default -> value.operands().stream().anyMatch(this::isMadeFromThem);
+            default ->
+                Arithmetic.isOperation(value)
+                        ? Arithmetic.variesWith(value, this::isMadeFromThem)
+                        : value.operands().stream().anyMatch(this::isMadeFromThem);
         };
     }
 
@@ -156,7 +159,9 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
     /** Only the finished text is searched for the numbers' ends, however many placeholders are filled. */
     private List<Shown> inTemplate(Expr.Call filled) {
         Expr template = filled;
+        List<Expr> values = new ArrayList<>();
         while (NumberForms.fillsPlaceholder(template)) {
+            values.add(template.operands().getLast());
             template = template.operands().getFirst();
         }
         List<Shown> all = inPlaceholders(filled);
@@ -164,8 +169,33 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
             return all;
         }
         Shown shown = Shown.merge(all);
-        return List.of(
-                filled.makesChoice() ? shown : shown.narrowed(NumberTags.notJoined(template, filled, shown.tags())));
+        boolean mayChangeMarks = values.stream().anyMatch(ShownNumbers::mayAddZeros)
+                || Lists.filter(Lists.join(values, List.of(template)), this::isMadeFromThem).size() > 1;
+        Expr tags = mayChangeMarks ? NumberTags.markedAtSeams(seamed(filled), shown.tags()) : shown.tags();
+        return List.of(shown.narrowed(NumberTags.notJoined(template, filled, tags)));
+    }
+
+    /** An empty constant can bring the template's own zeros up to a number. */
+    private static boolean mayAddZeros(Expr value) {
+        return Spelling.isEmpty(value)
+                || NumberForms.text(value).filter(text -> text.startsWith("0")).isPresent();
+    }
+
+    /** The filled text with a seam before each value. A value that is no constant cannot be taken for zeros or a number. */
+    private Expr seamed(Expr text) {
+        if (!NumberForms.fillsPlaceholder(text)) {
+            return text;
+        }
+        List<Expr> arguments = text.operands();
+        Expr value = arguments.getLast();
+        Expr seam = isMadeFromThem(value) ? NumberTags.OWN_SEAM : NumberTags.SEAM;
+        Expr kept = value instanceof Expr.Literal || !in(value).isEmpty() ? value : NumberTags.UNKNOWN;
+        return Expr.call(
+                "replace",
+                Type.VARCHAR,
+                seamed(arguments.getFirst()),
+                arguments.get(1),
+                Expr.call("concat", Type.VARCHAR, seam, kept));
     }
 
     private List<Shown> inPlaceholders(Expr text) {
