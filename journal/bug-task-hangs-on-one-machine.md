@@ -7,7 +7,12 @@
 - **Cost.** A task that is only long may hold three slots instead of two.
 - **Tests.** `UnfitMachinesTest.aMachineOnWhichTasksHangLeavesThemToTheOther` and `aTaskThatIsLongEverywhereEndsAndLeavesWorkersFree`. It has not been tried on real processes.
 
-## Still open: a task that hangs on two machines, or everywhere
+## On two machines
+
+With the first attempt and its copy on two such machines, 0.7.0 still waited for ever beside a third. Each further machine now gets a copy after 30 times the last wait: 30 minutes, then 15 hours.
+So a task that is only long holds one more slot from its second half hour on. `UnfitMachinesTest.twoMachinesOnWhichTasksHangLeaveThemToAThird` failed in three of five cases before.
+
+## Still open: a task that hangs everywhere
 
 `CostlyFaultsTest.aRunWhoseTaskHangsWhereverItRunsEnds` is expected to fail. These were weighed, and not built:
 
@@ -15,5 +20,5 @@
 |---|---|
 | Fail a task after some time | A recursive query that ends after a day and one that never ends look alike until then. The test's own task is such a one: it is sound, and a billion times slower. Only the user knows the limit, which is `--deadline`. |
 | Fail a task that uses no processor | It misses the endless query, and fails a night whose mount would have come back. |
-| More and more copies | An endless query would take every slot of a small cluster, and stop all other runs. |
+| A copy each minute | An endless query would take every slot of a small cluster, and stop all other runs. |
 | Move the copy from machine to machine | It may throw away the only sound attempt of a long task. |

@@ -1,6 +1,8 @@
 package reckon.schedule;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Lists;
 import reckon.schedule.AttemptView.State;
@@ -41,10 +43,6 @@ final class Balancer {
         int copies = (int) run.live.stream()
                 .filter(attempt -> attempt.copy && attempt.task.live.size() > 1)
                 .count();
-        // Copies that hang beside their first attempts must not use up the room of those that would end the wait.
-        int copiesElsewhere = (int) run.live.stream()
-                .filter(attempt -> attempt.copy && !isOnOneMachine(attempt.task))
-                .count();
         for (Attempt attempt : List.copyOf(run.live)) {
             if (!attempt.isLive() || attempt.blocked) {
                 continue;
@@ -53,24 +51,33 @@ final class Balancer {
                 move(attempt);
             } else if (attempt.equals(attempt.task.live.getLast()) && !Retries.isTooLarge(attempt.task.shortages)) {
                 List<Estimate> live = Lists.map(attempt.task.live, each -> each.estimate(run.now));
-                String machine = attempt.member.info.machine();
                 if (speculation.isWorthCopying(live, attempt.task.attempts, idleSlowness)
                         && speculation.hasRoom(live.getLast(), copies)
                         && copy(attempt, placement.idleFor(attempt.task))) {
                     copies++;
-                } else if (Speculation.seemsToHang(live, attempt.task.attempts)
-                        && isOnOneMachine(attempt.task)
-                        && speculation.hasRoom(live.getLast(), copiesElsewhere)
-                        && copy(
-                                attempt,
-                                placement.idleFor(
-                                        attempt.task,
-                                        other -> !other.info.machine().equals(machine)))) {
+                } else if (copyElsewhere(attempt, live, speculation)) {
                     copies++;
-                    copiesElsewhere++;
                 }
             }
         }
+    }
+
+    private boolean copyElsewhere(Attempt attempt, List<Estimate> live, Speculation speculation) {
+        Set<String> machines = machinesOf(attempt.task);
+        if (!Speculation.seemsToHang(live, attempt.task.attempts, machines.size())) {
+            return false;
+        }
+        Member idle = placement.idleFor(attempt.task, other -> !machines.contains(other.info.machine()));
+        // Copies that hang too must not use up the room of those that would end the wait.
+        return idle != null
+                && speculation.hasRoom(live.getLast(), copiesBeyond(machines.size()))
+                && copy(attempt, idle);
+    }
+
+    private int copiesBeyond(int machines) {
+        return (int) run.live.stream()
+                .filter(attempt -> attempt.copy && machinesOf(attempt.task).size() > machines)
+                .count();
     }
 
     /** It was sent ahead to save a round trip, and is stolen like a task in the leader's queue. */
@@ -91,10 +98,8 @@ final class Balancer {
         }
     }
 
-    private static boolean isOnOneMachine(Task task) {
-        String machine = task.live.getFirst().member.info.machine();
-        return task.live.stream()
-                .allMatch(attempt -> attempt.member.info.machine().equals(machine));
+    private static Set<String> machinesOf(Task task) {
+        return task.live.stream().map(attempt -> attempt.member.info.machine()).collect(Collectors.toSet());
     }
 
     private boolean copy(Attempt attempt, @Nullable Member idle) {

@@ -50,6 +50,19 @@ class UnfitMachinesTest {
         assertThat(night.run().seconds()).isLessThan(400);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, 0", "1, 1, 1", "1, 1, 2", "4, 12, 0", "4, 12, 2"})
+    void twoMachinesOnWhichTasksHangLeaveThemToAThird(int workers, int tasks, int sound) {
+        var plan = new PlanBuilder();
+        plan.stage(tasks, 1);
+        Scenario night = new Scenario(ClusterModel.of(3, workers, 1), plan.build(), 5);
+        IntStream.range(0, 3)
+                .filter(machine -> machine != sound)
+                .forEach(machine -> night.faults.slowDown(night.machine(machine), 1e9, Faults.FOR_GOOD));
+        night.simulation.submit(night.plan, true);
+        assertThat(night.simulation.finish(3_600)).isTrue();
+    }
+
     @Test
     void aTaskThatIsLongEverywhereEndsAndLeavesWorkersFree() {
         var plan = new PlanBuilder();

@@ -23,6 +23,9 @@ public record Speculation(int workers, boolean crowded, long stallMillis) {
 
     private static final long HANG_MILLIS = 60_000;
 
+    /** Each further machine waits so many times longer, or a task that is only long would soon hold a slot on all. */
+    private static final int PATIENCE = 30;
+
     /** Whether a task that has had so many attempts can have one more for speed alone. It needs the last for failures. */
     public static boolean canSpare(int attempts) {
         return attempts < MOST_ATTEMPTS;
@@ -41,11 +44,14 @@ public record Speculation(int workers, boolean crowded, long stallMillis) {
     }
 
     /**
-     * Whether a task is so late that it must be tried on a second machine, however slow that is. The workers of one machine
+     * Whether a task is so late that it must be tried on one more machine, however slow that is. The workers of one machine
      * share its disks and mounts, so they hang together.
+     *
+     * @param machines on how many it is under way
      */
-    public static boolean seemsToHang(List<Estimate> live, int attempts) {
-        return canSpare(attempts) && live.stream().allMatch(attempt -> attempt.overdueMillis() > HANG_MILLIS);
+    public static boolean seemsToHang(List<Estimate> live, int attempts, int machines) {
+        double millis = HANG_MILLIS * Math.pow(PATIENCE, machines - 1);
+        return canSpare(attempts) && live.stream().allMatch(attempt -> attempt.overdueMillis() > millis);
     }
 
     private boolean wouldLose(Estimate attempt, double idleSlowness) {
