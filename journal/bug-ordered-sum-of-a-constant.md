@@ -6,6 +6,6 @@
 
 **Cause.** Over sorted rows the call has no order, and DuckDB then multiplies a constant by each batch's count.
 
-**Fix.** Such a call is not made that way, so it fails for memory, as in 0.6.0. To put the constant into a column first is left to try.
+**Fix.** The constant is put into a column before the sort. 0.7.0 left such a call to DuckDB instead, where a large group failed for memory.
 
-**Test.** `LargeGroupsTest.butAConstantIsNotSummedInBatches`, written with the fix; the tester's script failed before it.
+**Test.** `LargeGroupsTest.aConstantIsNotSummedInBatches`, which fails for memory on 0.7.0.

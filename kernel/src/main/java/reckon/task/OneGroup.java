@@ -9,7 +9,9 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Vector;
 import reckon.plan.AggregateCall;
+import reckon.plan.Assignment;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Rel;
@@ -41,11 +43,9 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
     /** The result is one row, which is copied whole on its way. */
     private static final int RESULT_SHARE = 3;
 
-    /** Without an order, DuckDB multiplies a constant by each batch's count, which rounds otherwise. */
     static boolean canSortFor(AggregateCall call) {
         return FOLLOW_THEIR_INPUT.contains(call.function())
                 && !call.distinct()
-                && !call.arguments().getFirst().reads().isEmpty()
                 && !call.orderBy().isEmpty();
     }
 
@@ -83,21 +83,30 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
         return new Batch(1, vectors);
     }
 
+    /** A constant is made a column first: DuckDB would multiply it by each batch's count, which rounds otherwise. */
     private Batch overSorted(HeldRows rows, AggregateCall call) {
         List<Column> read = Stream.concat(call.arguments().stream(), Stream.of(call.filter()))
                 .flatMap(value -> value.reads().stream())
                 .toList();
         List<Column> layout = Layouts.union(Layouts.union(rel.keys(), read), SortKey.columnsOf(call.orderBy()));
-        Rel sort = new Rel.Limit(new Rel.Values(layout, List.of()), call.orderBy(), List.of(), Long.MAX_VALUE, 0);
+        Rel input = new Rel.Values(layout, List.of());
+        List<Expr> arguments = new ArrayList<>(call.arguments());
+        if (arguments.getFirst().reads().isEmpty()) {
+            int unused = 1 + Lists.join(layout, rel.columns()).stream().mapToInt(Column::id).max().orElseThrow();
+            Column constant = new Column(unused, "constant", arguments.getFirst().type());
+            input = Rel.Project.extend(input, List.of(new Assignment(constant, arguments.getFirst())));
+            arguments.set(0, constant.ref());
+        }
+        Rel sort = new Rel.Limit(input, call.orderBy(), List.of(), Long.MAX_VALUE, 0);
         BatchStream narrow =
                 rows.read(false, Batches.positions(layout, rel.input().columns()));
         HeldRows sorted = task.hold();
-        try (BatchStream query = sql.runAlone(sort, List.of(task.whileWanted(narrow)), layout)) {
+        try (BatchStream query = sql.runOver(sort, List.of(task.whileWanted(narrow)), sort.columns(), 0)) {
             sorted.addAll(task.whileWanted(query));
         }
         var inTurn =
-                new AggregateCall(call.result(), call.function(), call.arguments(), false, call.filter(), List.of());
-        return aggregate(sorted.take(), layout, List.of(inTurn), call.result());
+                new AggregateCall(call.result(), call.function(), arguments, false, call.filter(), List.of());
+        return aggregate(sorted.take(), sort.columns(), List.of(inTurn), call.result());
     }
 
     private Batch aggregate(BatchStream rows, List<Column> layout, List<AggregateCall> calls, Column result) {

@@ -83,12 +83,9 @@ class LargeGroupsTest {
     }
 
     @Test
-    void butAConstantIsNotSummedInBatches() {
+    void aConstantIsNotSummedInBatches() {
         String sql = "CREATE TABLE r AS SELECT sum(0.1::DOUBLE ORDER BY md5(id::VARCHAR)) AS fees FROM 't/*.parquet'";
-        Throwable failure = catchThrowable(() -> engine.check(sql, InProcess.OPTIONS));
-        assertThat(Stream.ofNullable(failure))
-                .as("it equals the reference, or fails for memory")
-                .allMatch(cause -> cause.toString().contains("Out of Memory"));
+        engine.check(sql, InProcess.OPTIONS);
     }
 
     /** Their exact states would take more than DuckDB has. */
