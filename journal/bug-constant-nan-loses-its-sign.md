@@ -8,4 +8,8 @@
 At first that served only statements that cannot run whole. Seed 6100931 of the random pipelines then failed the check for gaps, because a NaN made a statement with numbers
 run whole. The signs are now restored first, so such a statement is spread (`AsReleasedTest.numbersAreFollowedPastAConstantNan`).
 
-Left: a formula on a macro's parameter, such as `b * 2`, cannot be computed alone, and is still taken as positive (`SqlLimitsTest`).
+A formula on a macro's parameter, such as `b * 2`, cannot be computed alone, so 0.7.0 took it as positive. `MacroCalls` now puts each call's arguments into the body. Six new rows of the first test failed before.
+If two calls give one formula both signs, the plan cannot show which is which, and the statement is refused (`nansOfBothSignsThatOneFormulaComputesAreNotGuessed`).
+
+Left: a formula on the alias of a constant is still taken as positive (`SqlLimitsTest`). Syntax does not tell an alias from a column of that name. To refuse every NaN whose sign is not found
+would also refuse a plain `k + 'NaN'` beside a number.

@@ -7,4 +7,8 @@
 
 Trying it showed that the trial threw an `IllegalArgumentException` beside a scalar subquery: it wrote the plan from before its parts were inlined. That is fixed too.
 
-Left: a nested `TRY_CAST` inside a macro, or one that is written twice for `GROUP BY`. The guard needs the operand's type, and only a plan has it (`SqlLimitsTest`).
+In a macro the operand has no type yet, so 0.7.0 left its nested `TRY_CAST` unguarded. Such a cast now asks `typeof`: an operand with texts and no times goes by way of the type that has texts for its times.
+Four new rows of that test failed before.
+
+Left: a macro's operand that has both texts and times, and a cast that is written twice for `GROUP BY` (`SqlLimitsTest`). By way of text the former would differ from a run: a TIMESTAMPTZ's text has an offset,
+which the guard of a TIMESTAMP rejects. Only the reference is wrong there, and `compare` reports the difference.

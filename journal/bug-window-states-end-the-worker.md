@@ -10,4 +10,10 @@
 The first version guessed 24 bytes for a state of `entropy`, which has about 160, and counted the other calls at one size. Both still aborted near the limit. The sizes are now
 measured, from the number of rows at which 30 calls stop fitting into 16 MiB.
 
-The guard is an estimate, and does not reach a statement that runs whole, whose windows Reckon does not plan (`WindowAbortTest`). Only a change in DuckDB ends the abort for certain.
+The guard is an estimate, and does not reach a statement that runs whole, whose windows Reckon does not plan (`WindowAbortTest`). Only a change in DuckDB ends the abort for certain. These were weighed for such a statement, and not built:
+
+| Way | Why not |
+|---|---|
+| Hold the rows of its tables against the memory | It refuses a statement that aggregates a large table before a small window, and misses one that makes its rows by a join. |
+| Count the window's rows in its argument | The count covers all partitions and all rounds of a recursion, so it fails statements that run today. |
+| Turn DuckDB's trees off (`debug_window_mode`) | Every running window of the statement then takes quadratic time. |

@@ -92,8 +92,13 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
         Rel input = new Rel.Values(layout, List.of());
         List<Expr> arguments = new ArrayList<>(call.arguments());
         if (arguments.getFirst().reads().isEmpty()) {
-            int unused = 1 + Lists.join(layout, rel.columns()).stream().mapToInt(Column::id).max().orElseThrow();
-            Column constant = new Column(unused, "constant", arguments.getFirst().type());
+            int unused = 1
+                    + Lists.join(layout, rel.columns()).stream()
+                            .mapToInt(Column::id)
+                            .max()
+                            .orElseThrow();
+            Column constant =
+                    new Column(unused, "constant", arguments.getFirst().type());
             input = Rel.Project.extend(input, List.of(new Assignment(constant, arguments.getFirst())));
             arguments.set(0, constant.ref());
         }
@@ -104,8 +109,7 @@ record OneGroup(Task task, SqlOperators sql, Rel.Aggregate rel, List<Column> wan
         try (BatchStream query = sql.runOver(sort, List.of(task.whileWanted(narrow)), sort.columns(), 0)) {
             sorted.addAll(task.whileWanted(query));
         }
-        var inTurn =
-                new AggregateCall(call.result(), call.function(), arguments, false, call.filter(), List.of());
+        var inTurn = new AggregateCall(call.result(), call.function(), arguments, false, call.filter(), List.of());
         return aggregate(sorted.take(), sort.columns(), List.of(inTurn), call.result());
     }
 

@@ -40,9 +40,10 @@ final class ComparedTexts {
         explicit.define(macro, statement);
     }
 
-    /** The syntax trees of a query and of all macros. */
+    /** The syntax trees of a query, of all macros, and of its calls of them. */
     List<JsonNode> treesFor(String query) {
-        return Lists.join(List.of(session.syntaxTree(query, 0)), explicit.macroTrees());
+        JsonNode tree = session.syntaxTree(query, 0);
+        return Lists.join(List.of(tree), explicit.calls().bodiesFor(tree));
     }
 
     /** Marks those casts in the query's plan, and refuses the ones that DuckDB may have computed already. */

@@ -2,7 +2,6 @@ package reckon.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,33 +27,35 @@ final class ExplicitCasts {
     /** By name, whether a macro's result is a cast. */
     private final Map<String, Boolean> macros = new HashMap<>();
 
-    private final List<JsonNode> macroTrees = new ArrayList<>();
+    private final MacroCalls calls;
     private final Session session;
 
     ExplicitCasts(Session session) {
         this.session = session;
+        this.calls = new MacroCalls(session);
     }
 
     Set<String> macros() {
         return macros.keySet();
     }
 
-    /** With the positions that their parts have in a plan. */
-    List<JsonNode> macroTrees() {
-        return macroTrees;
+    MacroCalls calls() {
+        return calls;
     }
 
     /** @param statement {@code CREATE TEMP MACRO name (parameters) AS [TABLE] body} */
     void define(Definition macro, String statement) {
         macros.put(macro.key(), false);
-        for (MacroBody body : MacroBody.allIn(Fragment.of(statement), 4)) {
+        calls.forget(macro.key());
+        Fragment text = Fragment.of(statement);
+        for (MacroBody body : MacroBody.allIn(text, 4)) {
             int bytes = statement.substring(0, body.start()).getBytes(UTF_8).length;
             String query = body.opening()
                     + " ".repeat(bytes - body.opening().length())
                     + statement.substring(body.start(), body.end());
             try {
                 JsonNode tree = session.syntaxTree(query, 0);
-                macroTrees.add(tree);
+                calls.define(macro.key(), text.items(body.parameters()), tree);
                 inMacros.addAll(positions(Nodes.all(tree)));
                 boolean isCast = !body.isTable() && isCast(tree.at("/statements/0/node/select_list/0"));
                 macros.merge(macro.key(), isCast, Boolean::logicalOr);

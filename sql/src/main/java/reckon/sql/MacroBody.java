@@ -6,9 +6,10 @@ import java.util.List;
 /**
  * Where the body of one overload of a macro stands in its text.
  *
+ * @param parameters the index of the bracket that opens its parameters
  * @param start the character after {@code AS} or {@code AS TABLE}
  */
-record MacroBody(int start, int end, boolean isTable) {
+record MacroBody(int parameters, int start, int end, boolean isTable) {
     /** @param parameters the index of the bracket that opens those of the first */
     static List<MacroBody> allIn(Fragment macro, int parameters) {
         List<MacroBody> bodies = new ArrayList<>();
@@ -21,6 +22,7 @@ record MacroBody(int start, int end, boolean isTable) {
                 after = macro.closing(after) + 1;
             }
             bodies.add(new MacroBody(
+                    opening,
                     start,
                     after < macro.size()
                             ? macro.at(after).start()

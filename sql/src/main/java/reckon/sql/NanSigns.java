@@ -14,6 +14,7 @@ final class NanSigns {
     static final String CONSTRUCT = "a constant NaN as a function's argument";
 
     private static final String SIGNED = "with its sign";
+    private static final String EITHER = "has either sign";
     private static final Pattern NAN = Pattern.compile("-?\\bnan\\b");
 
     private NanSigns() {}
@@ -41,15 +42,17 @@ final class NanSigns {
     }
 
     /**
-     * For a statement that cannot run whole either: takes the others as positive, unless it speaks of signs.
+     * For a statement that cannot run whole either: takes the others as positive, unless it speaks of signs or one
+     * formula gives both.
      *
      * @return whether another attempt to translate the plan can succeed
      */
     static boolean forgo(JsonNode plan, Fragment text) {
-        if (text.tokens().stream().anyMatch(token -> token.text().matches("(?i)signbit|\\s*-nan\\s*"))) {
+        List<JsonNode> unsigned = unsignedIn(plan);
+        if (text.tokens().stream().anyMatch(token -> token.text().matches("(?i)signbit|\\s*-nan\\s*"))
+                || unsigned.stream().anyMatch(nan -> nan.has(EITHER))) {
             return false;
         }
-        List<JsonNode> unsigned = unsignedIn(plan);
         unsigned.forEach(nan -> ((ObjectNode) nan).put(SIGNED, "nan"));
         return !unsigned.isEmpty();
     }
@@ -67,6 +70,8 @@ final class NanSigns {
             IntStream.range(0, nans.size())
                     .forEach(i -> ((ObjectNode) nans.get(i))
                             .put(SIGNED, found.getFirst().get(i)));
+        } else if (found.size() > 1) {
+            nans.forEach(nan -> ((ObjectNode) nan).put(EITHER, true));
         }
     }
 
@@ -80,7 +85,7 @@ final class NanSigns {
                     .toList()
                     .stream();
         } catch (Refusal _) {
-            // It reads a macro's parameter.
+            // It reads a column, or a macro's parameter.
             return Stream.empty();
         }
     }

@@ -3,10 +3,12 @@ package reckon.sql;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import reckon.plan.Expr;
 import reckon.plan.Type;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * For the reference run: makes {@code from_json}, and a tried cast of a nested value, give NULL for a time that they
@@ -14,8 +16,50 @@ import tools.jackson.databind.JsonNode;
  */
 final class NestedTimes {
     private static final String PARAMETER = Sql.identifier("nested texts");
+    private static final String HAS_ONLY_TEXTS = ("typeof(%1$s) = 'JSON' OR (contains(typeof(%1$s), 'VARCHAR')"
+                    + " AND NOT regexp_matches(typeof(%1$s), '\\b(DATE|TIME\\w*|INTERVAL|JSON)\\b'))")
+            .formatted(PARAMETER);
 
     private NestedTimes() {}
+
+    /** A macro's operands have no types yet, so its casts choose by the type that they meet. */
+    static String inMacro(Session session, String body) {
+        String query = inJson(session, body);
+        if (Lexer.tokens(query).stream().noneMatch(token -> token.is("try_cast") || token.is("try"))) {
+            return query;
+        }
+        JsonNode tree = session.syntaxTree(body, 0);
+        Map<String, String> formulas = new HashMap<>();
+        for (JsonNode cast : Nodes.all(tree)) {
+            if (Nodes.text(cast, "class").equals("CAST")) {
+                forAnyOperand(session, cast).ifPresent(each -> formulas.put(Nodes.position(cast.path("child")), each));
+            }
+        }
+        return formulas.isEmpty() ? query : inJson(session, WrittenCasts.through(body, tree, PARAMETER, formulas));
+    }
+
+    /** An operand that has texts and no times goes by way of the type that has texts for its times. */
+    private static Optional<String> forAnyOperand(Session session, JsonNode cast) {
+        try {
+            JsonNode ofNull = ((ObjectNode) cast.deepCopy())
+                    .set("child", session.syntaxTree("SELECT NULL", 0).at("/statements/0/node/select_list/0"));
+            String query = FoldedComparisons.alone(session, ofNull).collect(Collectors.joining());
+            Type to = Types.of(session.plan(query, 0).at("/expressions/0"));
+            Type texts = CastWriter.withTimesAsText(to);
+            if (to.children().isEmpty() || texts.equals(to)) {
+                return Optional.empty();
+            }
+            boolean isTried = Nodes.flag(cast, "try_cast");
+            String attempt = isTried ? "TRY_" : "";
+            Expr asTexts = new Expr.Template(List.of(attempt + ExprWriter.cast(PARAMETER, texts)), List.of(), texts);
+            return Optional.of("CASE WHEN " + HAS_ONLY_TEXTS + " THEN "
+                    + SqlWriter.expression(new Expr.Cast(asTexts, to, isTried), 0) + " ELSE " + attempt
+                    + ExprWriter.cast(PARAMETER, to) + " END");
+        } catch (Refusal | Untranslatable _) {
+            // A run refuses such a type.
+            return Optional.empty();
+        }
+    }
 
     /** The structure alone tells where the times are, so this serves macros too. */
     static String inJson(Session session, String query) {

@@ -29,8 +29,8 @@ final class ReleasedCalls {
     private static final String SCALE = "coalesce(TRY_CAST(regexp_extract(typeof(%s), ',(\\d+)', 1) AS INTEGER), 0)";
     private static final String OR_LIST = "(\\[\\])?";
 
-    /** Every database has them. Each branch must bind for a value of any type. */
-    static final List<String> MACROS = List.of(
+    /** Each branch must bind for a value of any type. */
+    private static final List<String> OF_UNITS = List.of(
             """
             CREATE MACRO "exact units"(x) AS CASE WHEN %s THEN CAST(CAST(x AS DECIMAL(38, 18)) \
             * CAST('1' || repeat('0', %s) AS DECIMAL(19, 0))  AS DECIMAL(38, 0)) END""".formatted(NARROW.formatted("x", ""), SCALE.formatted("x")),
@@ -76,6 +76,15 @@ final class ReleasedCalls {
 
     private static final String TWIN = " as released";
 
+    private static final Choice ALL = new Choice(Set.copyOf(IN_PLANS.values()), true);
+
+    /** What is called instead after a dot, where the start of the value is hard to tell. */
+    private static final List<String> AFTER_A_DOT =
+            List.of("median(x)", "mad(x)", "quantile_cont(x, q)", "list_median(x)", "list_mad(x)");
+
+    /** Every database has them. */
+    static final List<String> MACROS = Lists.join(OF_UNITS, Lists.map(AFTER_A_DOT, ReleasedCalls::asMacro));
+
     /** For each macro of the pipeline, whether it has a twin. */
     private final Map<String, Boolean> macros = new HashMap<>();
 
@@ -83,9 +92,8 @@ final class ReleasedCalls {
     void defineWithTwin(Definition macro, Consumer<Definition> define) {
         define.accept(macro);
         macros.put(macro.key(), false);
-        Choice all = new Choice(Set.copyOf(IN_PLANS.values()), true);
         String written = macro.body().text();
-        String text = WrittenCasts.editedMacro(written, body -> text(Fragment.of(body), all));
+        String text = WrittenCasts.editedMacro(written, body -> text(Fragment.of(body), ALL));
         if (!text.equals(
                 WrittenCasts.editedMacro(written, body -> Fragment.of(body).text()))) {
             try {
@@ -141,12 +149,14 @@ final class ReleasedCalls {
                     edits.add(new Fragment.Edit(index, index, Sql.identifier(function + TWIN)));
                 }
             } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
-                    && (function.equals("concat_ws") || !sql.at(index - 1).is("."))
                     && !(sql.at(index + 2).is("null") && function.startsWith("list_"))
                     && !Restrictions.hasColumnList(sql, index)
-                    && !sql.items(index + 1).isEmpty()) {
-                edits.add(
-                        function.equals("concat_ws") ? joinedTexts(sql, index, choice) : quantile(sql, index, choice));
+                    && (followsValue(sql, index) || !sql.items(index + 1).isEmpty())) {
+                if (function.equals("concat_ws")) {
+                    edits.add(joinedTexts(sql, index, choice));
+                } else {
+                    edits.add(sql.at(index - 1).is(".") ? afterDot(sql, index, choice) : quantile(sql, index, choice));
+                }
                 index = edits.getLast().last();
             }
         }
@@ -156,11 +166,61 @@ final class ReleasedCalls {
     /** The function that is called here. {@code list_aggregate(x, 'median')} is {@code list_median}. */
     private static String meant(Fragment sql, int call) {
         if (!LIST_AGGREGATE.matcher(sql.callAt(call)).matches()
-                || sql.items(call + 1).size() != 2) {
+                || sql.items(call + 1).size() != (followsValue(sql, call) ? 1 : 2)) {
             return sql.callAt(call);
         }
         Fragment name = sql.items(call + 1).getLast();
         return name.size() == 1 ? "list_" + name.at(0).text().toLowerCase(Locale.ROOT) : "";
+    }
+
+    private static String asMacro(String call) {
+        Fragment sql = Fragment.of(call);
+        return "CREATE MACRO " + macroFor(sql.callAt(0))
+                + sql.slice(1, sql.size()).text() + " AS " + new ReleasedCalls().text(sql, ALL);
+    }
+
+    private static String macroFor(String function) {
+        return Sql.identifier("released " + function + " of");
+    }
+
+    /** As in {@code x.median()}, and not in {@code main.median(x)}. */
+    private static boolean followsValue(Fragment sql, int call) {
+        return sql.at(call - 1).is(".") && !sql.at(call - 2).name().matches("main|system");
+    }
+
+    /** Only a dotted name can stand before a call with a modifier, which a macro cannot take. */
+    private Fragment.Edit afterDot(Fragment sql, int call, Choice choice) {
+        int closing = sql.closing(call + 1);
+        int last = endOfCall(sql, call);
+        boolean isDistinct = sql.at(call + 2).name().matches("distinct|all");
+        boolean isOrdered = sql.slice(call, closing).tokens().stream().anyMatch(token -> token.is("order"));
+        if (followsValue(sql, call) && last == closing && !isDistinct && !isOrdered) {
+            String macro = macroFor(meant(sql, call));
+            return meant(sql, call).startsWith("list_")
+                    ? new Fragment.Edit(call, closing, macro + "()")
+                    : new Fragment.Edit(call, call, macro);
+        }
+        int first = call;
+        while (sql.at(first - 1).is(".")) {
+            first -= 2;
+            if (sql.at(first).name().isEmpty()) {
+                return new Fragment.Edit(call, call, sql.slice(call, call + 1).text());
+            }
+        }
+        int rest = call + (isDistinct ? 3 : 2);
+        boolean hasArgument = rest < closing && !sql.at(rest).is("order");
+        String value = followsValue(sql, call) ? sql.slice(first, call - 1).text() + (hasArgument ? "," : "") : "";
+        String plain = sql.slice(call, rest).text() + " " + value + " "
+                + sql.slice(rest, last + 1).text();
+        return new Fragment.Edit(first, last, text(Fragment.of(plain), choice));
+    }
+
+    /** The last token of the call and its clauses. */
+    private static int endOfCall(Fragment sql, int call) {
+        int last = sql.closing(call + 1);
+        last = sql.at(last + 1).is("within") ? sql.closing(last + 3) : last;
+        last = sql.at(last + 1).is("filter") && sql.at(last + 2).is("(") ? sql.closing(last + 2) : last;
+        return sql.at(last + 1).is("over") ? sql.closing(last + 2) : last;
     }
 
     /** 1.5 takes a list's text, and 2.0 its elements. */
@@ -183,10 +243,7 @@ final class ReleasedCalls {
             first = endOfValue(sql, first) + 2;
         }
         int end = endOfValue(sql, first);
-        last = isWithin ? sql.closing(last + 3) : last;
-
-        last = sql.at(last + 1).is("filter") && sql.at(last + 2).is("(") ? sql.closing(last + 2) : last;
-        last = sql.at(last + 1).is("over") ? sql.closing(last + 2) : last;
+        last = endOfCall(sql, call);
 
         Fragment whole = sql.slice(call, last + 1);
         String value = text(sql.slice(first, end), choice);

@@ -157,7 +157,7 @@ final class WrittenCasts {
 
     static String guardedMacro(Session session, String text) {
         return editedMacro(
-                text, query -> guarded(session, withAllDigits(session, NestedTimes.inJson(session, query)), 0));
+                text, query -> guarded(session, withAllDigits(session, NestedTimes.inMacro(session, query)), 0));
     }
 
     /** @param text all that follows a macro's name; a body that cannot be parsed as a query stays as it is */

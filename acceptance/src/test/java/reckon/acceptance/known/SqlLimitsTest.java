@@ -22,8 +22,7 @@ import reckon.sql.ReferenceRun;
 
 /** SQL that is refused or fails without need, or whose result is not DuckDB 1.5.1's. */
 class SqlLimitsTest {
-    private static final String START =
-            "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO plus_twice(a, b) AS a + b * 2;\n";
+    private static final String START = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO middle(x) AS median(x);\n";
 
     private static InProcess engine;
 
@@ -71,7 +70,7 @@ class SqlLimitsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT (if(i = 1, 8.24, -8.93)).median() FROM t WHERE i < 2                      | -0.35
+            SELECT DISTINCT middle(if(i = 1, 8.24, -8.93)) OVER () FROM t WHERE i < 2 | -0.35
             SELECT parse_dirname('a/b.c', nullif(code, 'none')) IS NULL FROM t WHERE i = 0 | true
             SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1 | 0
             SELECT substring_grapheme(code, -6, 3) FROM t WHERE i = 0 | non
@@ -96,16 +95,16 @@ class SqlLimitsTest {
     }
 
     @Test
-    void aNanThatAMacroComputesFromAConstantKeepsItsSign() {
-        List<String> rows = rows("SELECT plus_twice(k, -('nan'::DOUBLE)) FROM t WHERE i = 1");
-        ExpectedToFail.because("it is taken as positive", () -> assertThat(rows).containsExactly("-nan"));
+    void aNanThatIsComputedFromAnAliasKeepsItsSign() {
+        List<String> rows = rows("SELECT 'nan'::DOUBLE AS a, k + -a AS b, next_number('A', 1) FROM t WHERE i = 1");
+        ExpectedToFail.because("it is taken as positive", () -> assertThat(rows).containsExactly("nan,-nan,1"));
     }
 
     @Test
-    void theReferenceGivesNullForANestedTimeThatAMacroTries() {
+    void theReferenceGivesNullForATextBesideATimeThatAMacroTries() {
         String sql = START + """
-                CREATE MACRO times(texts) AS TRY_CAST(texts AS TIMESTAMP[]);
-                CREATE TABLE result AS SELECT times([concat('2027-01-04 03:15:0', k, ' PM')]) AS v FROM t""";
+                CREATE MACRO times(pair) AS TRY_CAST(pair AS STRUCT(a TIMESTAMP, b DATE));
+                CREATE TABLE result AS SELECT times({a: concat('2027-01-04 03:15:0', k, ' PM'), b: DATE '2027-01-04'}) AS v FROM t""";
         ExpectedToFail.because("the reference drops the PM", () -> engine.check(sql, InProcess.OPTIONS));
     }
 

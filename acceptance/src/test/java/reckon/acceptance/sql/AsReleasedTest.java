@@ -19,6 +19,13 @@ import reckon.acceptance.planner.InProcess;
 
 /** SQL that DuckDB 2.0 computes otherwise, or refuses, does what it did in 1.5.1. */
 class AsReleasedTest {
+    private static final String NAN_MACROS = """
+            CREATE MACRO spoilt(x) AS x * -('nan'::DOUBLE);
+            CREATE MACRO plus_twice(a, b) AS a + b * 2;
+            CREATE MACRO negated(a, B := 'nan'::DOUBLE) AS plus_twice(a, -b);
+            CREATE MACRO twice_in_a_table(x) AS TABLE SELECT range + x * 2 FROM range(1);
+            """;
+
     private static InProcess engine;
 
     @BeforeAll
@@ -76,6 +83,13 @@ class AsReleasedTest {
             [list_median(list(x)), list_median(NULL)]                   | [-0.35, NULL]
             list_median(list(x))                                        | -0.35
             list_aggregate(list(x), 'median')                           | -0.35
+            x.median()                                                  | -0.35
+            [(x + 0).median(), median(x), (x::DOUBLE).abs().median()::INTEGER] | [-0.35, -0.35, 9.00]
+            (CASE WHEN x < 9 THEN x END).quantile_cont([0.3, 0.7])        | [-3.78, 3.08]
+            [x.median() FILTER (x > -9), x.quantile_cont(DISTINCT 0.3)] | [-0.35, -3.78]
+            [list(x).list_median(), list(x).list_aggregate('median')]   | [-0.35, -0.35]
+            [main.median(x), system.main.quantile_cont(x, 0.3)]         | [-0.35, -3.78]
+            DISTINCT main.median(x) OVER ()                             | -0.35
             DISTINCT median(x) OVER ()                                  | -0.35
             median((x + 1000000000000000)::DECIMAL(18, 2))              | 999999999999999.65
             median(x + 1000000000000000000000000)                       | 999999999999999999999999.65
@@ -114,12 +128,28 @@ class AsReleasedTest {
             k + 'nan'::DOUBLE                        | nan
             signbit(k + '-nan'::DOUBLE)              | true
             spoilt(k)                                | -nan
+            plus_twice(k, -('nan'::DOUBLE))          | -nan
+            plus_twice(k, 'nan'::DOUBLE)             | nan
+            plus_twice(b := '-nan'::DOUBLE, a := k)  | -nan
+            k.plus_twice('-nan'::DOUBLE)             | -nan
+            negated(k, 'nan'::DOUBLE)                | -nan
+            negated(k)                               | -nan
+            (FROM twice_in_a_table('-nan'::DOUBLE))  | -nan
             list_concat(['nan', '-nan']::DOUBLE[], [k]) | [nan, -nan, 1.0]
             """)
     void aConstantNanKeepsItsSignBesideANumber(String value, String expected) {
-        String sql = "CREATE MACRO spoilt(x) AS x * -('nan'::DOUBLE); CREATE TABLE result AS SELECT " + value
+        String sql = NAN_MACROS + "CREATE TABLE result AS SELECT " + value
                 + " AS v, next_number('A', 1) FROM 't/*.parquet' WHERE i = 1";
         assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactly(expected + ",1");
+    }
+
+    @Test
+    void nansOfBothSignsThatOneFormulaComputesAreNotGuessed() {
+        String sql = NAN_MACROS + "CREATE TABLE result AS SELECT plus_twice(k, 'nan'::DOUBLE) AS a,"
+                + " plus_twice(k, '-nan'::DOUBLE) AS b FROM 't/*.parquet'";
+        assertThatThrownBy(() -> engine.plan(sql.replace("'-nan'::DOUBLE", "-('nan'::DOUBLE)"), InProcess.OPTIONS))
+                .hasMessageContainingAll("NaN", "split it into two statements");
+        engine.check(sql.replace("-nan", "nan"), InProcess.OPTIONS);
     }
 
     @Test

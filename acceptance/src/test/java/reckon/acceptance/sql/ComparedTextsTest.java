@@ -40,6 +40,8 @@ class ComparedTextsTest {
         return """
                 CREATE MACRO same(x) AS x;
                 CREATE MACRO times_in(x) AS from_json(x, '["TIMESTAMP"]');
+                CREATE MACRO times(x) AS TRY_CAST(x AS TIMESTAMP[]);
+                CREATE MACRO dated(x) AS TRY(x::STRUCT(day DATE, k INTEGER));
                 CREATE MACRO is_three(x) AS x = 3;
                 CREATE MACRO rounded(x) AS (trim(x)::INTEGER);
                 CREATE MACRO also_rounded(x) AS rounded(x);
@@ -138,6 +140,11 @@ class ComparedTextsTest {
                 "TRY([noon || ':00 PM']::TIMESTAMP[])",
                 "TRY_CAST((SELECT [noon || ':00 PM']) AS TIMESTAMP[])",
                 "times_in(to_json([noon || ':00 PM', noon]))",
+                "times([noon || ':00 PM', noon])",
+                "times('[' || noon || ':00 PM]') || times(to_json([noon || ':00 PM', noon]))",
+                "times([day]) || times([noon::TIMESTAMPTZ]) || times(NULL) || times(['2027-01-04'])",
+                "SELECT times([noon || ':00 PM']) AS v, count(*) FROM t GROUP BY times([noon || ':00 PM'])",
+                "[dated({day: '04/01/2' || k, k: whole}), dated({day: noon, k: k}), dated({day: day, k: whole})]",
                 "TRY_CAST(to_json({day: '04/01/2' || k}) AS STRUCT(day DATE))"
             })
     void theReferenceTooGivesNullForANestedTimeThatIsNotWhole(String query) {

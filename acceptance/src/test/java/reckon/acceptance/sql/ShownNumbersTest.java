@@ -312,8 +312,9 @@ class ShownNumbersTest {
             })
     void aTemplateMayHaveARandomValue(String letter) {
         InProcess.Run run = engine.run(pipeline(letter + " AS letter, uuid() AS id"), SPREAD);
-        assertThat(RunningCluster.rows("SELECT count(DISTINCT right(letter, 36)) FILTER (right(letter, 36) <> id::VARCHAR) FROM '"
-                        + run.output() + "/result/*.parquet'"))
+        assertThat(RunningCluster.rows(
+                        "SELECT count(DISTINCT right(letter, 36)) FILTER (right(letter, 36) <> id::VARCHAR) FROM '"
+                                + run.output() + "/result/*.parquet'"))
                 .containsExactly("120");
     }
 

@@ -69,8 +69,8 @@ final class Arithmetic {
         }
         Optional<BigInteger> first = valueOf(value.operands().getFirst(), values);
         return value instanceof Expr.Call call
-                ? first.flatMap(left ->
-                        valueOf(call.arguments().getLast(), values).flatMap(right -> apply(call, left, right)))
+                ? first.flatMap(
+                        left -> valueOf(call.arguments().getLast(), values).flatMap(right -> apply(call, left, right)))
                 : first;
     }
 

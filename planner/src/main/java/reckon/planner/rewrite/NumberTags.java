@@ -73,7 +73,8 @@ final class NumberTags {
         String marked = "CASE WHEN contains(given.text, %1$s || chr(2)) THEN replace(tag, ' ', ' %2$s')"
                 + " WHEN contains(given.text, %1$s || chr(4)) THEN replace(tag, '%3$s', '') ELSE tag END";
         String each = "lambda tag: " + marked.formatted(DIGITS, CHECK_DIGITS, FIXED_WIDTH);
-        return sql(let("'text': " + text, joined("list_transform(given.tags, " + each + ")")), Type.VARCHAR, seamed, tags);
+        return sql(
+                let("'text': " + text, joined("list_transform(given.tags, " + each + ")")), Type.VARCHAR, seamed, tags);
     }
 
     static Expr onlyIf(Expr condition, Expr tags) {

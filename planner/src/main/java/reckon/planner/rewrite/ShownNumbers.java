@@ -170,7 +170,9 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
         }
         Shown shown = Shown.merge(all);
         boolean mayChangeMarks = values.stream().anyMatch(ShownNumbers::mayAddZeros)
-                || Lists.filter(Lists.join(values, List.of(template)), this::isMadeFromThem).size() > 1;
+                || Lists.filter(Lists.join(values, List.of(template)), this::isMadeFromThem)
+                                .size()
+                        > 1;
         Expr tags = mayChangeMarks ? NumberTags.markedAtSeams(seamed(filled), shown.tags()) : shown.tags();
         return List.of(shown.narrowed(NumberTags.notJoined(template, filled, tags)));
     }
