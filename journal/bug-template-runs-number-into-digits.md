@@ -8,7 +8,8 @@
 - **Fix.** `IsolateChoices` draws a template's random values in a step before it, so they are columns like any other. If a value is empty, starts with a zero or is a second one made from the number,
   the template is filled once more with a seam before each value. That shows what follows the number.
 - **Test.** `ShownNumbersTest`: eight of nine new templates passed wrongly before, and three of five in `aTemplateMayHaveARandomValue` were refused.
-- **Cost.** Such a template is filled three times instead of twice. One with a random value now needs the check's join, unless an output has the plain number.
+- **Cost.** Where two of its values touch, such a template is filled three times instead of twice. One with a random value now costs what one with a column does: 200,000 letters of
+  60 placeholders take 17 s instead of 9. With 20 placeholders for the number and 20 for `uuid()`, the check ran out of 99 MiB. An output with the plain number spares all of that.
 
 A constant in place of the random value lost on paper: a digit would refuse `'-' || uuid()`, and a letter would pass `uuid()` itself.
 

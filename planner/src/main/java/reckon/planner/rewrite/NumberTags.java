@@ -70,9 +70,9 @@ final class NumberTags {
     static Expr markedAtSeams(Expr seamed, Expr tags) {
         String zeros = "'\\x01+0[0\\x01]*([^\\d\\x01-\\x03]|$)'";
         String text = "replace(regexp_replace(" + HOLE + ", " + zeros + ", chr(4) || '\\1', 'g'), chr(1), '')";
-        String marked = "CASE WHEN contains(given.text, %1$s || chr(2)) THEN replace(tag, ' ', ' %2$s')"
-                + " WHEN contains(given.text, %1$s || chr(4)) THEN replace(tag, '%3$s', '') ELSE tag END";
-        String each = "lambda tag: " + marked.formatted(DIGITS, CHECK_DIGITS, FIXED_WIDTH);
+        String each = ("lambda tag: CASE WHEN contains(given.text, %1$s || chr(2)) THEN replace(tag, ' ', ' %2$s')"
+                        + " WHEN contains(given.text, %1$s || chr(4)) THEN replace(tag, '%3$s', '') ELSE tag END")
+                .formatted(DIGITS, CHECK_DIGITS, FIXED_WIDTH);
         return sql(
                 let("'text': " + text, joined("list_transform(given.tags, " + each + ")")), Type.VARCHAR, seamed, tags);
     }

@@ -160,8 +160,10 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
     private List<Shown> inTemplate(Expr.Call filled) {
         Expr template = filled;
         List<Expr> values = new ArrayList<>();
+        List<String> placeholders = new ArrayList<>();
         while (NumberForms.fillsPlaceholder(template)) {
             values.add(template.operands().getLast());
+            NumberForms.text(template.operands().get(1)).map(Pattern::quote).ifPresent(placeholders::add);
             template = template.operands().getFirst();
         }
         List<Shown> all = inPlaceholders(filled);
@@ -169,11 +171,16 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
             return all;
         }
         Shown shown = Shown.merge(all);
-        boolean mayChangeMarks = values.stream().anyMatch(ShownNumbers::mayAddZeros)
-                || Lists.filter(Lists.join(values, List.of(template)), this::isMadeFromThem)
-                                .size()
-                        > 1;
-        Expr tags = mayChangeMarks ? NumberTags.markedAtSeams(seamed(filled), shown.tags()) : shown.tags();
+        Expr tags = shown.tags();
+        long ownParts = Stream.concat(values.stream(), Stream.of(template))
+                .filter(this::isMadeFromThem)
+                .count();
+        if (ownParts > 1 || values.stream().anyMatch(ShownNumbers::mayAddZeros)) {
+            // A letter whose values all stand apart is spared another filling.
+            Expr touch = NumberForms.matches(template, "(\\d|%1$s)(%1$s)".formatted(String.join("|", placeholders)));
+            Expr text = new Expr.Case(List.of(touch), List.of(seamed(filled)), Spelling.literal(""));
+            tags = NumberTags.markedAtSeams(text, tags);
+        }
         return List.of(shown.narrowed(NumberTags.notJoined(template, filled, tags)));
     }
 
