@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.night.Night;
 import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
 import reckon.plan.Retention;
@@ -65,7 +66,7 @@ class FormerLogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.5.0", "0.6.0"})
+    @ValueSource(strings = {"0.5.0", "0.6.0", "0.7.0"})
     void logOfDecisionsOpensAsItIs(String release) throws IOException {
         List<LogEntryProto> entries = entriesOf(release);
         assertAsTold(release, fromSnapshot(release, entries), replay(entries));
@@ -81,6 +82,15 @@ class FormerLogTest {
                 .allSatisfy(key -> assertThat(
                                 view.run(key).orElseThrow().profile().night().filters())
                         .isNotNull());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"early-fee-again", "late-fee-again"})
+    void repeatsAndBoundsOfRelease070AreKept(String key) throws IOException {
+        LedgerView view = fromSnapshot("0.7.0", entriesOf("0.7.0")).view();
+        Night night = view.run(key).orElseThrow().profile().night();
+        assertThat(night.repeats()).containsExactly(Night.Repeat.REDATED);
+        assertThat(night.filters().bounds()).isNotNull();
     }
 
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {
