@@ -7,11 +7,11 @@ join by `IS NOT DISTINCT FROM` would have dropped such rows unbilled.
 
 **Cause.** The check took `('north', NULL)` for a repeat whatever the other columns said. I had thought that the reader offers only its declared columns.
 
-**Fix.** A repeated key with a NULL refuses the run only if its sample also shares a row with a run that it leaves out. That advice is gone.
+**Fix.** A repeated key with a NULL refuses the run only if its sample also shares a row with a run that it leaves out. That advice is gone. This rule [was replaced](bug-null-key-judged-by-samples.md).
 
 **What lost.** My first fix compared such rows in all their columns. A second tester (a model) showed that every later night then failed once a column that the pipeline
 never reads had been empty, text or absent on one night.
 
 **Cost.** Nights that overlap and always have such rows are refused until the key has no NULL. In a large night the sample can miss a small overlap.
 
-**Test.** `LeavingOutTest.norIsARepeatedKeyWithANullUnlessTheInputRepeatsRowsToo` and `.aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType`. Both were written with the fix; the testers' scripts failed before it.
+**Test.** `LeavingOutTest.aRepeatedKeyWithANullNeedsAgainOnceAndIsThenRefusedOnlyInTheSameFiles` and `.aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType`. Both were written with the fix; the testers' scripts failed before it.

@@ -6,14 +6,14 @@
 
 **Cause.** NULL equals nothing. The check for missed bills counted a NULL in a part of a key, and spared a key that was all NULL.
 
-**Fix.** One rule for both: a repeated key with a NULL refuses the run if its sample also shares a row with a run that it leaves out.
+**Fix.** [One rule](bug-null-key-judged-by-samples.md) for both.
 
 **Wrong guess.** That any NULL in the table's key column will do. The total of a `ROLLUP`, or a row that `UNION ALL` adds, has one each night, and met no lookup.
 So a wholly NULL key counts only if the column is the very value that was looked up.
 
 **Left.** A table that mixes looked-up rows with such others, or writes the key in another type than it is looked up in (`UndecidableLookupsTest`).
 
-**Cost.** Overlapping nights that always have rows without an id are refused until the pipeline gives them one or drops them; before, it billed them again whenever they were resent.
+**Cost.** A pipeline whose rows rightly lack an id needs `--again` once.
 Each pipeline that leaves out its bills reads its earlier keys once more. That was not timed.
 
 **Test.** `LeavingOutTest.soItIsWithARowThatHasNoKeyAtAll`, which failed before, and `.aNullThatNoLookupHasMetIsNoKey`.

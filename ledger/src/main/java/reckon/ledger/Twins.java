@@ -10,6 +10,7 @@ import reckon.ledger.Reply.Refused;
 import reckon.plan.Lists;
 import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
+import reckon.plan.night.Likeness;
 import reckon.plan.night.Night;
 import reckon.plan.night.Resemblance;
 
@@ -103,11 +104,7 @@ final class Twins {
     /** A run that stands and was told to do the same shows that such rows are due again. */
     private static Optional<String> redatedBills(Night night, PublishedRuns published) {
         if (!night.repeats().contains(Night.Repeat.REDATED)
-                || published.all().stream()
-                        .filter(other -> published.replacementOf(other.key()).isEmpty())
-                        .flatMap(other -> Stream.ofNullable(other.profile().night()))
-                        .anyMatch(other -> other.repeats().contains(Night.Repeat.REDATED)
-                                && other.leavesOut().equals(night.leavesOut()))) {
+                || repeatingAs(night, Night.Repeat.REDATED, published).findAny().isPresent()) {
             return Optional.empty();
         }
         return Optional.of(
@@ -116,25 +113,45 @@ final class Twins {
                         .formatted(String.join(", published/", night.leavesOut())));
     }
 
-    /** Rows with a NULL in their key are new ones as long as all other rows are. */
+    /** Only the user can tell that rows with a NULL in their key are new ones. They never are in input that is sent again. */
     private static Optional<String> billsWithoutAKey(Run run, Night night, PublishedRuns published) {
         if (!night.repeats().contains(Night.Repeat.WITH_NULL)) {
             return Optional.empty();
         }
         List<PublishedPath> paths = Lists.map(night.leavesOut(), PublishedPath::new);
-        return published.all().reversed().stream()
+        Optional<String> resent = published.all().reversed().stream()
                 .filter(other -> other.profile().night() != null
                         && paths.stream()
                                 .anyMatch(path -> published.shows(
                                         other, path, run.profile().replaces())))
                 .filter(other -> Resemblance.of(night, SecondBills.nightOf(other, published))
                         .filter(Resemblance::sharesARow)
+                        .filter(rows -> rows.likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)
+                                || rows.repeatedFile(other.key()).isPresent())
                         .isPresent())
                 .findFirst()
                 .map(other ->
                         ("Rows of this night are already billed, by key '%s', and the pipeline misses those with a NULL in their"
                                         + " key. Look rows up by values that are never NULL. If all such rows are new, give --again.")
                                 .formatted(other.key()));
+        if (resent.isPresent()
+                || repeatingAs(night, Night.Repeat.WITH_NULL, published).anyMatch(Night::mayOverlap)) {
+            return resent;
+        }
+        return Optional.of(
+                ("Rows of this night are already billed, as far as can be told: published/%s has their keys, with a NULL that"
+                                + " no lookup finds. If such a key names one row, look it up by IS NOT DISTINCT FROM, or by its columns that are"
+                                + " never NULL. If rows with a NULL in their key are always new, give --again this once.")
+                        .formatted(String.join(", published/", night.leavesOut())));
+    }
+
+    /** The standing nights that leave out the same tables, and have repeated their keys in this way. */
+    private static Stream<Night> repeatingAs(Night night, Night.Repeat kind, PublishedRuns published) {
+        return published.all().stream()
+                .filter(other -> published.replacementOf(other.key()).isEmpty())
+                .flatMap(other -> Stream.ofNullable(other.profile().night()))
+                .filter(other ->
+                        other.repeats().contains(kind) && other.leavesOut().equals(night.leavesOut()));
     }
 
     /** The leader has compared it with the runs of stored format 1, which kept no samples. */

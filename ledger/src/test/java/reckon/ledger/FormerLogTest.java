@@ -23,10 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.plan.night.Night;
 import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
 import reckon.plan.Retention;
+import reckon.plan.night.Night;
 
 /**
  * Each sample is a coordinator's log and snapshot as that release wrote them, with what its status said at the end. They

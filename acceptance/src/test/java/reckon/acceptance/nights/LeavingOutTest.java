@@ -225,15 +225,42 @@ class LeavingOutTest {
     }
 
     @Test
-    void norIsARepeatedKeyWithANullUnlessTheInputRepeatsRowsToo() {
+    void aRepeatedKeyWithANullNeedsAgainOnceAndIsThenRefusedOnlyInTheSameFiles() {
         String sql = numbered("""
                 FROM (SELECT 1::BIGINT AS depot, if(id % 100 = 0, NULL, id) AS id, seen FROM 'events/*.parquet')
                 ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {depot: 'BIGINT', id: 'BIGINT'}) USING (depot, id)""");
         office.publish("first", sql);
         office.deliver(2000);
-        office.publish("second", sql);
-        office.write("events/late.parquet", events(4001, 4003));
+        assertThat(office.refusal("second", sql)).contains("NULL", "--again this once");
+        office.publish("second", sql, "again", true);
+        office.write("events/late.parquet", events(6001, 6003));
         assertThat(office.refusal("late", sql)).contains("misses", "NULL");
+        office.deliver(3901);
+        assertThat(RunningCluster.table(office.publish("third", sql), "billed")).hasSize(1903);
+    }
+
+    @Test
+    void oneSuchRepeatAmongManyRowsIsRefused() {
+        String sql = numbered("""
+                FROM (SELECT id, nullif(id % 2, 1) AS leg FROM 'events/*.parquet')
+                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT'}) USING (id, leg)""");
+        office.publish("first", sql);
+        office.deliver(1999);
+        assertThat(office.refusal("second", sql)).contains("already billed", "NULL");
+    }
+
+    @Test
+    void soIsARowThatWasBilledBeforeItsKeyGainedAColumn() {
+        String sql = numbered("""
+                FROM (SELECT id, 1::BIGINT AS leg FROM 'events/*.parquet') ANTI JOIN read_parquet(
+                    'published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT'}, union_by_name = true) USING (id, leg)""");
+        office.publish("first", numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)"));
+        office.deliver(2000);
+        office.publish("second", sql.replace("USING (id, leg)", "USING (id)"));
+        office.deliver(4000);
+        office.publish("new", sql);
+        office.deliver(0);
+        assertThat(office.refusal("third", sql)).contains("already billed", "NULL");
     }
 
     @ParameterizedTest
@@ -244,7 +271,8 @@ class LeavingOutTest {
                 ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: '%1$s'}) USING (id)""".formatted(type));
         office.publish("first", sql);
         office.deliver(2000);
-        office.publish("second", sql);
+        assertThat(office.refusal("second", sql)).contains("NULL", "--again this once");
+        office.publish("second", sql, "again", true);
         office.write("events/late.parquet", events(4001, 4003));
         assertThat(office.refusal("late", sql)).contains("misses", "NULL");
         assertThat(RunningCluster.table(

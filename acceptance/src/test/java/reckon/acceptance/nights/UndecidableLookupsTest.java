@@ -51,6 +51,18 @@ class UndecidableLookupsTest {
                 office.submit("third", sql, "variables", Map.of("day", "2027-01-24")));
     }
 
+    @Test
+    void norAreAFewRowsWithANullInTheirKeyOnceSuchRowsWereSaidToBeNew() {
+        String sql = numbered(
+                "FROM (SELECT if(id % 10 = 9, NULL, id) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)");
+        office.deliver(0);
+        office.publish("first", sql);
+        office.deliver(2000);
+        office.publish("second", sql, "again", true);
+        office.deliver(3999);
+        isBilledAgain("they pass for new rows from then on", office.submit("third", sql));
+    }
+
     private void isBilledAgain(String bug, String sql) {
         office.deliver(0);
         office.publish("first", sql);

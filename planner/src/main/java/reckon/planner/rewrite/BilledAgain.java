@@ -41,6 +41,8 @@ public final class BilledAgain {
     private final Lookups lookups;
     /** Whether the source has the table's own earlier rows, and not those of a table of all rows seen. */
     private final boolean isOwn;
+    /** Whether a column that an earlier table lacks can be read as NULL. */
+    private final boolean fillsColumns;
     /** Whether the table's rows were compared with earlier amounts: a row that was found may then well be billed again. */
     private final boolean isCompared;
     /** The source's fields, with their types. */
@@ -51,6 +53,7 @@ public final class BilledAgain {
     private BilledAgain(Pipeline pipeline, Step table, int source, boolean isOwn, LeavesOutBilled.Proof proof) {
         this.table = table;
         this.isOwn = isOwn;
+        fillsColumns = pipeline.sources().get(source).spec().options().containsKey("union_by_name");
         this.source = source;
         List<Step> steps = stepsUpTo(table, pipeline);
         lookups = new Lookups(steps, source);
@@ -80,6 +83,9 @@ public final class BilledAgain {
         for (BilledAgain check : checksOf(bound, proof, hasTable)) {
             add.accept(TABLE, check.missed(Set.of(), columns));
             add.accept(tableOf(Night.Repeat.WITH_NULL), check.unmatchable(columns));
+            check.lookups.strictFields().stream()
+                    .sorted()
+                    .forEach(name -> add.accept(tableOf(Night.Repeat.WITH_NULL), check.billedWithout(name, columns)));
             if (!check.datesThatMayMove().isEmpty()) {
                 add.accept(tableOf(Night.Repeat.REDATED), check.missed(check.datesThatMayMove(), columns));
             }
@@ -193,6 +199,20 @@ public final class BilledAgain {
         return Optional.of(count(fields, test, Set.of(), columns));
     }
 
+    /** Counts the rows whose other key fields were only ever billed without this one, as before a key gained it. */
+    private Optional<Rel> billedWithout(String name, ColumnFactory columns) {
+        Set<String> key = lookups.keyFields();
+        if (!fillsColumns || key.size() == 1 || !written.keySet().containsAll(key)) {
+            return Optional.empty();
+        }
+        Map<String, Column> without = scanOf(key::contains, columns);
+        Map<String, Column> with = scanOf(key::contains, columns);
+        Rel rows = rowsOf(scanOf(other -> key.contains(other) && !other.equals(name), columns), columns);
+        Rel met = joined(Rel.JoinKind.SEMI, rows, without, Expr.or(nullTests(without, Set.of(name))));
+        return Optional.of(countOf(
+                joined(Rel.JoinKind.ANTI, met, with, new Expr.Not(Expr.or(nullTests(with, Set.of(name))))), columns));
+    }
+
     private Map<String, Column> scanOf(Predicate<String> wanted, ColumnFactory columns) {
         Map<String, Column> fields = new LinkedHashMap<>();
         types.keySet().stream()
@@ -201,31 +221,41 @@ public final class BilledAgain {
         return fields;
     }
 
-    /** Of the table's rows that equal an earlier one which passes the test. */
-    private Rel count(Map<String, Column> fields, Expr test, Set<String> ignored, ColumnFactory columns) {
+    /** The table's values for these fields. */
+    private Rel rowsOf(Map<String, Column> fields, ColumnFactory columns) {
         List<Column> origins = table.body().columns();
         List<Column> read = Lists.map(origins, columns::copy);
         List<Assignment> cast = new ArrayList<>();
-        List<Rel.JoinKey> equal = new ArrayList<>();
         for (Column field : fields.values()) {
-            if (ignored.contains(field.name())) {
-                continue;
-            }
             Column own = read.get(origins.indexOf(written.get(field.name())));
-            Column value = columns.copy(field);
             cast.add(new Assignment(
-                    value, own.type().equals(field.type()) ? own.ref() : new Expr.Cast(own.ref(), field.type(), true)));
-            equal.add(new Rel.JoinKey(value, field, true));
+                    field, own.type().equals(field.type()) ? own.ref() : new Expr.Cast(own.ref(), field.type(), true)));
         }
-        Rel both = new Rel.Join(
-                Rel.JoinKind.SEMI,
-                new Rel.Project(new Rel.Read(table.name(), read, origins), cast),
+        return new Rel.Project(new Rel.Read(table.name(), read, origins), cast);
+    }
+
+    /** Counts the table's rows that equal an earlier one which passes the test. */
+    private Rel count(Map<String, Column> fields, Expr test, Set<String> ignored, ColumnFactory columns) {
+        Rel rows = rowsOf(scanOf(name -> fields.containsKey(name) && !ignored.contains(name), columns), columns);
+        return countOf(joined(Rel.JoinKind.SEMI, rows, fields, test), columns);
+    }
+
+    /** With the earlier rows that pass the test, by all columns of the left side. */
+    private Rel joined(Rel.JoinKind kind, Rel rows, Map<String, Column> fields, Expr test) {
+        return new Rel.Join(
+                kind,
+                rows,
                 new Rel.Filter(new Rel.Scan(source, List.copyOf(fields.values())), test),
-                equal,
+                Lists.map(
+                        rows.columns(),
+                        own -> new Rel.JoinKey(own, Objects.requireNonNull(fields.get(own.name())), true)),
                 Expr.Literal.TRUE,
                 null);
+    }
+
+    private static Rel countOf(Rel rows, ColumnFactory columns) {
         return new Rel.Aggregate(
-                both, List.of(), List.of(AggregateCall.of(columns.create("repeats", Type.BIGINT), "count_star")));
+                rows, List.of(), List.of(AggregateCall.of(columns.create("repeats", Type.BIGINT), "count_star")));
     }
 
     private static List<Expr> nullTests(Map<String, Column> fields, Set<String> names) {
