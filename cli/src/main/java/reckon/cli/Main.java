@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
-import reckon.api.Release;
+import reckon.net.Release;
 import reckon.client.NoMajorityException;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
-import reckon.api.Release;
+import reckon.net.Release;
 import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;

@@ -1,5 +1,6 @@
 package reckon.api;
 
+import reckon.net.Release;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.SortedMap;

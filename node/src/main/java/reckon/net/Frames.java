@@ -1,5 +1,6 @@
 package reckon.net;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -21,8 +22,11 @@ final class Frames {
         }
     }
 
-    /** Reading it builds the codecs, which would otherwise hold up the first message. */
-    final int format = Packing.FORMAT;
+    /**
+     * Of the release too, since one with the same messages can compute other rows. Reading it builds the codecs, which
+     * would otherwise hold up the first message.
+     */
+    final int format = Objects.hash(Packing.FORMAT, Release.VERSION);
 
     private final List<Class<?>> families;
 

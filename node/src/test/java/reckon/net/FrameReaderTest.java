@@ -1,5 +1,6 @@
 package reckon.net;
 
+import reckon.protocol.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,6 +95,14 @@ class FrameReaderTest {
 
         assertThat(arriving).containsExactly("a:1", "a:1");
         assertThat(shared.bulkSenders()).containsEntry("a:1", channel);
+    }
+
+    /** Up to 0.7.0 a node named only the layout of its messages, which two releases can share. */
+    @Test
+    void aNodeOfAnotherReleaseWithTheSameMessagesIsNotHeard() {
+        var channel = new EmbeddedChannel(new FrameReader(), Inbound.accepted(shared));
+        channel.writeInbound(frames.encode(new Inbound.Hello("a:1", Lane.CONTROL, Packing.FORMAT), List.of()));
+        assertThat(channel.isOpen()).isFalse();
     }
 
     @Test

@@ -1,4 +1,4 @@
-package reckon.api;
+package reckon.net;
 
 /** The release that this build is. */
 public final class Release {
