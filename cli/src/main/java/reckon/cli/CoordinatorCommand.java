@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -24,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "coordinator", description = "Runs one coordinator in the foreground.", sortOptions = false)
 final class CoordinatorCommand implements Callable<Integer> {
     private static final Duration REPAIR_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration LONGEST_START = Duration.ofSeconds(30);
+    private static final Duration LONGEST_ANSWER = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(200);
 
     static final class Membership {
         @Option(names = "--id", paramLabel = "ID", description = "This coordinator's id among the members.")
@@ -108,7 +112,10 @@ final class CoordinatorCommand implements Callable<Integer> {
             @Mixin Printer printer)
             throws IOException {
         JsonNode answer = cluster.repairing(REPAIR_PATIENCE, client -> {
-            forceFirstThatAnswers(client);
+            if (!forceFirstThatAnswers(client)) {
+                awaitAll(client);
+                var _ = forceFirstThatAnswers(client);
+            }
             return client.post("/v1/coordinators/catch-up", Map.of("accept_loss", acceptLoss));
         });
         printer.print(
@@ -123,12 +130,29 @@ final class CoordinatorCommand implements Callable<Integer> {
         return Main.DONE;
     }
 
-    private static void forceFirstThatAnswers(Client client) {
+    /** They may have been started just now. The first majority to listen could lack the highest log. */
+    private static void awaitAll(Client client) {
+        long giveUp = System.nanoTime() + LONGEST_START.toNanos();
+        while (!client.endpoints().stream().allMatch(CoordinatorCommand::answers) && System.nanoTime() - giveUp < 0) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+    }
+
+    private static boolean answers(Endpoint endpoint) {
+        try {
+            var _ = endpoint.call("/v1/node", null, LONGEST_ANSWER);
+            return true;
+        } catch (IOException down) {
+            return false;
+        }
+    }
+
+    private static boolean forceFirstThatAnswers(Client client) {
         for (Endpoint endpoint : client.endpoints()) {
             try {
                 Endpoint.Response response = endpoint.call("/v1/coordinators/recover", Map.of(), REPAIR_PATIENCE);
                 if (response.status() == 200) {
-                    return;
+                    return true;
                 }
                 System.err.println(endpoint.address() + ": "
                         + response.body().path("error").asString(""));
@@ -136,5 +160,6 @@ final class CoordinatorCommand implements Callable<Integer> {
                 System.err.println(endpoint.address() + ": " + e.getMessage());
             }
         }
+        return false;
     }
 }
