@@ -13,9 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
-import reckon.net.Release;
 import reckon.client.NoMajorityException;
 import reckon.local.Layout;
+import reckon.net.Release;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.ApiJson;
-import reckon.net.Release;
 import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
@@ -27,6 +26,7 @@ import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
+import reckon.net.Release;
 import reckon.plan.ReckonException;
 import reckon.warehouse.Warehouse;
 

@@ -1,10 +1,10 @@
 package reckon.api;
 
-import reckon.net.Release;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import reckon.net.Release;
 
 /**
  * The cluster as its leader sees it, confirmed by a majority.

@@ -19,6 +19,7 @@ import reckon.api.RunStandsException;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.input.Parallel;
+import reckon.input.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;

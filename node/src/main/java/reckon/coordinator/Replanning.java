@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
+import reckon.input.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;

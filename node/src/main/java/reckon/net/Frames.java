@@ -1,10 +1,10 @@
 package reckon.net;
 
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import reckon.plan.Json;
 import reckon.protocol.Message;
 import reckon.protocol.Packing;

@@ -1,6 +1,5 @@
 package reckon.net;
 
-import reckon.protocol.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import reckon.peers.Role;
 import reckon.protocol.Message;
+import reckon.protocol.Packing;
 import reckon.protocol.PeerMessage;
 
 class FrameReaderTest {

@@ -97,7 +97,7 @@ final class Listing {
             String refusal = "The folder '" + glob + "' also holds " + named + ", which by name is no " + glob.format()
                     + " file. Move it away, start its name with _, or choose files with a glob such as '"
                     + glob.explicit() + "'.";
-            onForeign.accept(new Unreadable(others.getFirst(), DATA, refusal, false));
+            onForeign.accept(new Unreadable(others.getFirst(), DATA, refusal, false, false));
             found.keySet().removeIf(glob::isForeign);
         }
         return found;

@@ -1,6 +1,7 @@
 package reckon.input;
 
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -15,8 +16,9 @@ import reckon.plan.ReckonException;
  *
  * @param path empty if it is not even known which files are there
  * @param ofThisCopy whether the cause is its disk or its permissions, so that another machine's copy may serve
+ * @param refused whether it is a {@link StoreRefusal}
  */
-public record Unreadable(String path, ReckonException.Kind kind, String message, boolean ofThisCopy) {
+public record Unreadable(String path, ReckonException.Kind kind, String message, boolean ofThisCopy, boolean refused) {
     /** A failure that may pass, and is not that of a disk, is thrown. */
     static <T> Optional<T> unless(String path, Supplier<T> reading, Consumer<Unreadable> onFailure) {
         try {
@@ -26,7 +28,7 @@ public record Unreadable(String path, ReckonException.Kind kind, String message,
             if (!ofThisCopy && (path.isEmpty() || e.kind() != ReckonException.Kind.DATA)) {
                 throw e;
             }
-            onFailure.accept(new Unreadable(path, e.kind(), e.getMessage(), ofThisCopy));
+            onFailure.accept(new Unreadable(path, e.kind(), e.getMessage(), ofThisCopy, StoreRefusal.caused(e)));
             return Optional.empty();
         }
     }
@@ -45,6 +47,9 @@ public record Unreadable(String path, ReckonException.Kind kind, String message,
 
     /** @param machine empty for input that every worker can read */
     ReckonException on(String machine) {
-        return new ReckonException(kind, machine.isEmpty() ? message : "On " + machine + ": " + message);
+        String text = machine.isEmpty() ? message : "On " + machine + ": " + message;
+        return refused
+                ? new ReckonException(kind, text, new AccessDeniedException(path))
+                : new ReckonException(kind, text);
     }
 }

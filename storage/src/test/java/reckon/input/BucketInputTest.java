@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
@@ -108,6 +109,22 @@ class BucketInputTest extends InputFixture {
         Source source = pin(Input.spec("*." + format));
         s3 = withWrongPassword();
         assertFails(ReckonException.Kind.UNREADABLE, () -> scan(source, "id"), "a." + format);
+    }
+
+    /** The leader tries again if it was only turned away. */
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", "csv"})
+    void aRefusalToReadAListedObjectIsKnownForOne(String format) throws Exception {
+        upload(input.copy("SELECT 1 AS id", "a." + format));
+        try (FaultyProxy proxy = new FaultyProxy(
+                "127.0.0.1",
+                LocalS3.shared().endpoint(),
+                (_, line) -> line.contains("/a." + format) ? Fault.DENY : Fault.NONE)) {
+            s3 = new S3Store(LocalS3.shared().settings(Duration.ofSeconds(30), proxy.endpoint()));
+            assertThatThrownBy(() -> pin(Input.spec("*." + format)))
+                    .hasMessageContaining("a." + format)
+                    .matches(StoreRefusal::caused);
+        }
     }
 
     private static S3Store withWrongPassword() throws IOException {

@@ -28,7 +28,8 @@ class RecoverCommandTest {
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
                     boolean isAlone = asked.isEmpty();
                     asked.add(request.getRequestURI().getPath());
-                    byte[] body = (isAlone ? "{\"error\": \"Recovery needs 2 running coordinators\"}" : "{}").getBytes(UTF_8);
+                    byte[] body =
+                            (isAlone ? "{\"error\": \"Recovery needs 2 running coordinators\"}" : "{}").getBytes(UTF_8);
                     request.sendResponseHeaders(isAlone ? 400 : 200, body.length);
                     request.getResponseBody().write(body);
                     request.close();
@@ -40,7 +41,8 @@ class RecoverCommandTest {
                             "recover",
                             "--cluster=127.0.0.1:" + coordinator.getAddress().getPort(),
                             "--credentials",
-                            Certificates.create(folder.resolve("credentials"), List.of()).folder())
+                            Certificates.create(folder.resolve("credentials"), List.of())
+                                    .folder())
                     .expect(0);
         } finally {
             coordinator.stop(0);

@@ -1,4 +1,4 @@
-package reckon.coordinator;
+package reckon.input;
 
 import java.nio.file.AccessDeniedException;
 import java.util.Objects;
@@ -6,10 +6,10 @@ import java.util.stream.Stream;
 import reckon.s3.S3Store;
 
 /** A store that turns this machine away says nothing of a run or its files. It may relent, or serve another coordinator. */
-final class StoreRefusal {
+public final class StoreRefusal {
     private StoreRefusal() {}
 
-    static boolean caused(Throwable failure) {
+    public static boolean caused(Throwable failure) {
         return S3Store.isForbidden(failure)
                 || Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                         .anyMatch(AccessDeniedException.class::isInstance);
