@@ -8,6 +8,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
@@ -17,6 +20,8 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
 /** Medians and quantiles of groups that are too large for one task. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("QuantilesTest")
 class QuantilesTest {
     private static final int ROWS = 30_000;
     private static final PlanOptions TIGHT =

@@ -10,6 +10,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.plan.Edge;
@@ -18,6 +21,8 @@ import reckon.planner.Planned;
 import reckon.planner.Rule;
 
 /** Rows that move once into ranges, the steps that then run in place, and the small values that their tasks derive. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RangesTest")
 class RangesTest {
     private static final int ROWS = 12_000;
 

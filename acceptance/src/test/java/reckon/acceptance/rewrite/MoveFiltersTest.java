@@ -10,6 +10,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.rewrite.Rewrites.Plan;
@@ -18,6 +21,8 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
 /** Filters move where they may, and nowhere else. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("MoveFiltersTest")
 class MoveFiltersTest {
     private static Rewrites rewrites;
 

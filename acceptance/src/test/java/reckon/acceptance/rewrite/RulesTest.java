@@ -9,6 +9,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.rewrite.Rewrites.Plan;
@@ -20,6 +23,8 @@ import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
 /** Each rule fires, stays away where it would be wrong, and changes no result. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RulesTest")
 class RulesTest {
     private static Rewrites rewrites;
 

@@ -11,6 +11,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +21,8 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 
 /** SQL that DuckDB 2.0 computes otherwise, or refuses, does what it did in 1.5.1. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("AsReleasedTest")
 class AsReleasedTest {
     private static final String NAN_MACROS = """
             CREATE MACRO spoilt(x) AS x * -('nan'::DOUBLE);

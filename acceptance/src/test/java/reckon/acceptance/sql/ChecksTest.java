@@ -7,6 +7,9 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +17,8 @@ import reckon.acceptance.planner.InProcess;
 import reckon.sql.ReferenceRun;
 
 /** No check passes in silence, on the engine or in the reference run. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("ChecksTest")
 class ChecksTest {
     private static final String START = "CREATE TABLE t AS FROM 't/*.parquet';\n";
 

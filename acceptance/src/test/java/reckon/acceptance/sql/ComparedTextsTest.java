@@ -12,6 +12,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +23,8 @@ import reckon.acceptance.planner.InProcess;
 import reckon.sql.ReferenceRun;
 
 /** A text that is compared with a number or a date fits exactly or fails, wherever the comparison stands. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("ComparedTextsTest")
 class ComparedTextsTest {
     private static InProcess engine;
 

@@ -8,6 +8,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
@@ -15,6 +18,8 @@ import reckon.acceptance.planner.InProcess;
 import reckon.sql.Sql;
 
 /** The order in which rows reach a task never decides between values that are equal but look different. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("EqualValuesTest")
 class EqualValuesTest {
     private static final String ROWS = "SELECT range % 2 AS odd, range // 2 % 2 AS k FROM range(8) ORDER BY range ";
     private static final List<String> PAIRS = List.of(

@@ -16,6 +16,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,8 @@ import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
 
 /** A value of every type is published, after a NULL, and read back by DuckDB, pyarrow and Spark. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("PublishedTypesTest")
 class PublishedTypesTest {
     private record Value(String type, String text, String published, String inArrow, String inSpark) {
         Value(String type, String text, String published) {

@@ -12,6 +12,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +25,8 @@ import reckon.planner.PlanOptions;
 import reckon.sql.Sql;
 
 /** Small forms of the faults that random pipelines and comparisons with DuckDB 1.5 have found. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("RegressionTest")
 class RegressionTest {
     private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(100);
 

@@ -10,6 +10,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +21,8 @@ import reckon.acceptance.planner.InProcess;
 import reckon.sql.ReferenceRun;
 
 /** A cast reads all of a text or fails, wherever it stands. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("TextCastsTest")
 class TextCastsTest {
     private static final String AFTERNOON = "2027-01-04 03:15:00 PM";
     private static final String CLEAN = "2027-01-04 15:15:00.5";
