@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -145,7 +146,19 @@ public final class Catalog implements AutoCloseable {
                             .get(column)))
                     .refuseIn(pipeline);
         }
-        return watching(pipeline);
+        return watching(withMeantKeys(pipeline));
+    }
+
+    private Pipeline withMeantKeys(Pipeline pipeline) {
+        List<Source> sources = new ArrayList<>();
+        for (Source source : pipeline.sources()) {
+            SortedSet<String> keys = MeantKeys.of(pipeline, examples.getOrDefault(source.spec(), List.of()));
+            sources.add(keys.isEmpty() ? source : Pins.withMeantKeys(source, keys));
+            if (!keys.isEmpty()) {
+                pinned.put(source.spec(), Pins.withMeantKeys(pin(source.spec()), keys));
+            }
+        }
+        return new Pipeline(sources, pipeline.steps(), pipeline.nextColumnId());
     }
 
     private Pipeline watching(Pipeline pipeline) {

@@ -3,11 +3,12 @@ package reckon.input;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -43,8 +44,15 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
             Pattern.compile(
                     "(?:19|20)\\d\\d(?:([01]\\d)(?:[0-3]\\d)?|[-/](\\d\\d)(?:[-/].*)?)|(?:\\d\\d\\.(\\d\\d)\\.|(\\d\\d)/(\\d\\d)/)\\d{4}.*"));
 
-    /** @param key the folder's value, decoded */
-    static Optional<KeyedColumn> of(String name, Type type, String key) {
+    static Set<String> partsOfDates() {
+        return PARTS_OF_DATES.keySet();
+    }
+
+    /**
+     * @param key the folder's value, decoded
+     * @param mayBePart whether it may be a part of a stored date
+     */
+    static Optional<KeyedColumn> of(String name, Type type, String key, boolean mayBePart) {
         if (type.equals(Type.VARCHAR)) {
             String bare = bare(key);
             return Optional.of(new KeyedColumn(name, key, (values, row) -> {
@@ -54,29 +62,59 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
                         || ((NUMBER.test(key) && NUMBER.test(text))
                                 ? new BigDecimal(key).compareTo(new BigDecimal(text)) == 0
                                 : bare(text).equals(bare))
-                        || isPartOfDate(name, key, text)
-                        || (text.matches("\\d{4}-\\d\\d.*") && bare(text).startsWith(bare))
+                        || (mayBePart && isPartOfDate(name, key, text))
+                        || (!DAY_OR_MONTH.test(key) && text.matches("\\d{4}-\\d\\d.*") && bare(text).startsWith(bare))
                         || TotalsLine.isLabel(text);
             }));
         }
+        if (type.isFloatingPoint()) {
+            return Optional.of(key).filter(NUMBER).map(_ -> ofFloats(name, key));
+        }
+        if (type.kind() != Type.Kind.DATE && type.scale() == 0 && key.matches("\\d{4}-\\d\\d-\\d\\d") && !type.kind().name().startsWith("TIME")) {
+            return Optional.of(ofCompactDates(name, key));
+        }
         Matcher compact = COMPACT_DATE.matcher(key);
         String spelled = type.kind() == Type.Kind.DATE && compact.matches() ? compact.replaceFirst("$1-$2-$3") : key;
-        if (type.kind().name().startsWith("TIME")
-                || (type.kind() == Type.Kind.DATE && !spelled.matches("\\d{4}-.*"))
-                || type.isFloatingPoint()
-                || Vectors.isWide(type)) {
+        if (type.kind().name().startsWith("TIME") || (type.kind() == Type.Kind.DATE && !spelled.matches("\\d{4}-.*"))) {
             return Optional.empty();
         }
-        return TextType.of(type, Spelling.PLAIN, true)
-                .read(spelled)
-                .map(Exact::stored)
-                .map(BigInteger::longValue)
-                .map(value -> new KeyedColumn(
-                        name,
-                        key,
-                        (values, row) -> !(values instanceof Vector.Longs longs)
-                                || longs.values()[row] == value
-                                || (type.scale() == 0 && isPartOfDate(name, key, Long.toString(longs.values()[row])))));
+        return TextType.of(type, Spelling.PLAIN, true).read(spelled).map(Exact::stored).map(value -> {
+            long low = value.longValue();
+            long high = value.shiftRight(Long.SIZE).longValue();
+            return new KeyedColumn(name, key, (values, row) -> {
+                if (values instanceof Vector.Wides wides && wides.high()[row] != high) {
+                    return false;
+                }
+                long stored = lowOf(values, row).orElse(low);
+                return stored == low || (mayBePart && type.scale() == 0 && isPartOfDate(name, key, Long.toString(stored)));
+            });
+        });
+    }
+
+    /** A NaN is a gap, as pandas may write one. A DOUBLE may have been widened from a FLOAT. */
+    private static KeyedColumn ofFloats(String name, String key) {
+        double value = Double.parseDouble(key);
+        double single = Float.parseFloat(key);
+        return new KeyedColumn(name, key, (values, row) -> {
+            double stored = Double.longBitsToDouble(lowOf(values, row).orElseThrow());
+            return Double.isNaN(stored) || stored == value || stored == single;
+        });
+    }
+
+    /** Of the numbers under a key such as 2027-01-04, only one such as 20270105 is known to be another day. */
+    private static KeyedColumn ofCompactDates(String name, String key) {
+        long value = Long.parseLong(key.replace("-", ""));
+        return new KeyedColumn(name, key, (values, row) -> {
+            long stored = lowOf(values, row).orElse(value);
+            return stored == value || !COMPACT_DATE.matcher(Long.toString(stored)).matches();
+        });
+    }
+
+    private static OptionalLong lowOf(Vector values, int row) {
+        if (values instanceof Vector.Wides wides) {
+            return OptionalLong.of(wides.low()[row]);
+        }
+        return values instanceof Vector.Longs longs ? OptionalLong.of(longs.values()[row]) : OptionalLong.empty();
     }
 
     /** As under {@code year=2027/month=01/day=04}, where the column has the whole date as a text or a number. */

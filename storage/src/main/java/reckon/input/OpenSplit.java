@@ -17,6 +17,7 @@ import reckon.columns.Vectors;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.Spellings;
@@ -40,15 +41,11 @@ final class OpenSplit implements FileRows {
     private final @Nullable Vector[] constants;
     private final @Nullable KeyedColumn[] keyed;
 
-    /**
-     * Closes the file if it fails.
-     *
-     * @param published whether its folders are named by the keys of runs
-     */
+    /** Closes the file if it fails. */
     OpenSplit(
             SplitQueue.Opened opened,
             Split split,
-            boolean published,
+            Source source,
             Selection selection,
             Workspace workspace,
             Queries queries) {
@@ -62,7 +59,7 @@ final class OpenSplit implements FileRows {
         constants = new Vector[columns.size()];
         keyed = new KeyedColumn[columns.size()];
         try {
-            List<StoredColumn> wanted = findColumns(published);
+            List<StoredColumn> wanted = findColumns(source);
             PieceTest test = bounds -> pin.file().rows() == 0
                     || selection.mayPass(column -> constantSql[column] == null
                             ? bounds.apply(storedIndexes[column])
@@ -79,7 +76,7 @@ final class OpenSplit implements FileRows {
     }
 
     /** Returns those that the file stores. */
-    private List<StoredColumn> findColumns(boolean published) {
+    private List<StoredColumn> findColumns(Source source) {
         List<StoredColumn> wanted = new ArrayList<>();
         // A file without rows adds nothing, whatever columns it has.
         for (int i = 0; i < columns.size() && pin.file().rows() > 0; i++) {
@@ -87,9 +84,10 @@ final class OpenSplit implements FileRows {
             constantSql[i] = pin.constantOf(column.name(), column.type());
             if (constantSql[i] == null) {
                 keyed[i] = Optional.ofNullable(pin.folderKeys().get(Layout.keyOf(column.name())))
-                        .filter(_ -> !published)
+                        // A warehouse's folders are named by the keys of runs.
+                        .filter(_ -> !source.spec().published())
                         .flatMap(HivePartitions::textOf)
-                        .flatMap(key -> KeyedColumn.of(column.name(), column.type(), key))
+                        .flatMap(key -> KeyedColumn.of(column.name(), column.type(), key, !Pins.isMeantKey(source, column.name())))
                         .orElse(null);
                 storedIndexes[i] = wanted.size();
                 wanted.add(

@@ -47,7 +47,7 @@ public final class Scanner implements BatchStream {
                 source,
                 splits,
                 cached,
-                (file, split) -> new OpenSplit(file, split, source.spec().published(), selection, workspace, queries));
+                (file, split) -> new OpenSplit(file, split, source, selection, workspace, queries));
         this.selection = selection;
         sampler = RowSampler.ifAsked(source, splits, selection.outputs());
     }

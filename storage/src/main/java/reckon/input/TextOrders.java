@@ -220,7 +220,7 @@ final class TextOrders {
     }
 
     /** With all their parts. */
-    private static Stream<Expr> formulas(Rel rel) {
+    static Stream<Expr> formulas(Rel rel) {
         return switch (rel) {
             case Rel.Project project -> project.assignments().stream().flatMap(each -> parts(each.value()));
             case Rel.Filter filter -> parts(filter.predicate());

@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -15,12 +16,15 @@ import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
 import reckon.columns.Vectors;
 import reckon.plan.Expr;
+import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
+import reckon.sql.BindSettings;
+import reckon.sql.Binder;
 
 /** Which files a path stands for, in a folder and in a bucket. */
 class FoldersTest extends InputFixture {
@@ -143,6 +147,10 @@ class FoldersTest extends InputFixture {
             value = {
                 "7~7~8",
                 "07~7~8",
+                "7~7::DOUBLE~8::DOUBLE",
+                "0.1~0.1::FLOAT~0.2::FLOAT",
+                "-7~-7::DECIMAL(38,2)~7::DECIMAL(38,2)",
+                "2027-01-04~20270104~20270105",
                 "Kiel~'Kiel'~'Ulm'",
                 "Kiel~'Total'~'Ulm'",
                 "Koeln~'Köln'~'Ulm'",
@@ -165,10 +173,40 @@ class FoldersTest extends InputFixture {
                 "day~04~'04.01.2027 late'~'05.04.2027 late'",
                 "month~01~202701~202702",
                 "month~01~'2027-01-04 late'~'2027-02-01 late'",
+                "day~02~'2027-01-02 late'~'2027-01-05 late'",
                 "depot~12~12~201912"
             })
     void aDayOrAMonthAgreesWithThatPartOfADate(String name, String key, String same, String other) throws Exception {
         mustAgree(name, key, same, other);
+    }
+
+    @Test
+    void aWholeDateIsRefusedWhereItsFoldersDayIsMeant() throws Exception {
+        input.copy("SELECT 1 AS id, 20270104 AS day", "day=04/a.parquet");
+        for (String condition : List.of("day = 20270104", "day > 0 AND id = 1", "day % 100 = 4")) {
+            assertThat(input.scan(checked(condition))).hasSize(1);
+        }
+        for (String condition : List.of("day = 4", "day::BIGINT IN (4, 5)", "day BETWEEN 1 AND 15", "day = '04'")) {
+            Source source = checked(condition);
+            assertFails(DATA, () -> input.scan(source), "its folder gives");
+        }
+        input.copy("SELECT 2 AS id", "day=05/a.parquet");
+        Source mixed = checked("true");
+        assertFails(DATA, () -> input.scan(mixed), "day=04/a.parquet", "its folder gives");
+        input.copy("SELECT 1 AS id, 4 AS day", "day=04/a.parquet");
+        assertThat(input.scan(checked("day >= 4"))).hasSize(2);
+    }
+
+    private Source checked(String condition) {
+        try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
+            Pipeline pipeline = Binder.bind(
+                    "a.sql",
+                    "CREATE VIEW v AS FROM read_parquet('*/a.parquet'); CREATE TABLE t AS FROM v WHERE " + condition,
+                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
+                    catalog::pin);
+            InputFiles files = new InputFiles(input.root.toString(), input.site, new TreeMap<>());
+            return catalog.check(pipeline, pipeline.sources(), files, _ -> true).sources().getFirst();
+        }
     }
 
     private void mustAgree(String name, String key, String same, String other) throws Exception {
@@ -190,7 +228,7 @@ class FoldersTest extends InputFixture {
         for (String row : List.of(
                 "-5 5 no", "1.5 15 no", "7 007 yes", "04 20270104 yes", "04 04.01.2027 yes", "04 05.01.2027 no")) {
             String[] parts = row.split(" ", -1);
-            assertThat(KeyedColumn.of("day", Type.VARCHAR, parts[0])
+            assertThat(KeyedColumn.of("day", Type.VARCHAR, parts[0], true)
                             .orElseThrow()
                             .agreesWith(Vectors.strings(List.of(parts[1])), 1))
                     .as(row)

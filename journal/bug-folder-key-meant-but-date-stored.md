@@ -1,0 +1,17 @@
+# A filter on a folder's day met the stored date, and some contradictions passed
+
+**Found by** an independent tester (a model), in 0.7.0.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| Under `day=04` with a stored `day` of 20270104, `WHERE day = 4` published nothing. With files that lacked the column, `day >= 5` billed the 4th | A key passed as a part of a date whatever the pipeline meant | It does not if the pipeline compares a column of that name with 1 to 31, or if some files have the column from their folder (`MeantKeys`) |
+| A stored 8 passed under `depot=7` as a `DOUBLE` or `DECIMAL(38,0)`, and 20270105 under `day=2027-01-04` | `KeyedColumn` compared neither floats, wide numbers, nor a key that does not convert | It compares them |
+| Any date as text passed under `day=02` and `day=20` | The key was taken for the start of the year | A key of two digits is no start of a date |
+
+**Rejected.** Refusing every whole date under `day=04`, as 0.6.0 did: that layout is ordinary.
+
+**What stays.** A pipeline that only joins or groups by such a column, or compares it under another name, gets the stored date, as the manual says.
+
+**Cost.** A `DOUBLE` under folders that round it needs `hive_partitioning = false` now.
+
+**Tests.** `FoldersTest.aWholeDateIsRefusedWhereItsFoldersDayIsMeant`, and five more cases in that class.
