@@ -1,14 +1,16 @@
-# A repeated key missed a change in an object that was uploaded in parts
+# A repeated key misjudged an object that was uploaded in parts
 
-- **Found by** reading the manual, which admitted it.
+- **Found by** reading the manual, which admitted it, and then by an independent tester (a model).
 - **How it showed.** A Parquet object of 8 MB was uploaded again, with another value in a column that the pipeline does not read and with the same footer.
-  Its key returned the old result instead of exit 2.
-- **Cause.** A scan of S3 fetches only the columns that it needs. The ETag stood in for the others only if it was the object's plain MD5.
-- **Fix.** `ETags` also computes the ETag of an upload in parts, for every size of part in whole MiB that gives as many. The object has changed if
-  its bytes give the present ETag and cannot give the former.
-- **Why so narrow.** A wrong verdict is no safe refusal: it also makes a night another one when a second key is judged. So the two ETags must be of one bucket and have equally
-  many parts, and over 32 possible sizes are not tried. It can still be wrong if the earlier upload alone had uneven parts, or if the bucket has since lost its encryption.
-- **Cost.** A repeat reads an object with another ETag once for each possible size: at most 8 times for parts of 8 MiB, and once or twice if it has many.
+  Its key returned the old result instead of exit 2. 0.7.0 mended that for uploads in equally many parts, and then called equal bytes changed if the first parts had 8,000,000 bytes.
+- **Cause.** A scan of S3 fetches only the columns that it needs, and the ETag stands in for the others. That of an upload in parts does not name their size. 0.7.0 tried all sizes in whole MiB,
+  and took their failure for a change.
+- **Fix.** Nothing is guessed. The scan asks the store for the size of the first and last part, and the run's record keeps it (`FileRead.partBytes`). The object has changed if
+  its bytes give the present ETag and do not give the former, in whatever parts each was uploaded.
+- **Why only in one bucket.** A wrong verdict is no safe refusal: it also makes a night another one when a second key is judged. Another bucket may be encrypted, and have another kind of ETags.
+  The verdict can still be wrong if the bucket has since lost its encryption.
+- **Cost.** One or two more requests for each Parquet object in several parts. A repeat reads an object with another ETag once, or twice if it has changed. Records of earlier releases lack the size,
+  so for their objects in several parts only the bytes that were read count.
 - **What stays.** With opaque ETags, an equal upload and one that differs in unread bytes show the same: another ETag, and the same bytes wherever the run read.
-  Only a run that downloads every column could tell them apart. That was not built, since no result depends on those columns and the manual promises not to fetch them.
+  Only a run that downloads every byte could tell them apart.
 - **Test.** `BucketInputTest.aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput`, with real uploads. `KnownInputIssuesTest` has the rest.

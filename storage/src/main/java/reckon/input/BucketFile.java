@@ -97,6 +97,18 @@ final class BucketFile implements OpenFile {
     }
 
     @Override
+    public Optional<Long> partBytes() {
+        int parts = ETags.partsOf(version);
+        return parts < 2
+                ? Optional.empty()
+                : s3.bytesOfPart(address, version, 1)
+                        .filter(first -> first > 0 && Math.ceilDiv(size, first) == parts)
+                        .filter(first -> parts == 2
+                                || s3.bytesOfPart(address, version, parts)
+                                        .equals(Optional.of(size - first * (parts - 1))));
+    }
+
+    @Override
     public boolean isLocal() {
         return false;
     }

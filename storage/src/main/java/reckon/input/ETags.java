@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.commons.codec.digest.DigestUtils;
+import reckon.plan.night.FileRead;
 
 /**
  * What an ETag says of the bytes that a run did not read. In many stores it is the MD5 of the content, or of the MD5s of
@@ -15,11 +16,6 @@ import org.apache.commons.codec.digest.DigestUtils;
  */
 final class ETags {
     private static final Pattern FORM = Pattern.compile("\"?(\\p{XDigit}{32})(?:-([1-9]\\d{0,4}))?\"?");
-    private static final long MIB = 1 << 20;
-    private static final long LEAST_PART_MIB = 5;
-    /** Each takes a reading of the object. */
-    private static final int MOST_PART_SIZES = 32;
-
     private static final int BUFFER_BYTES = 4 << 20;
 
     /** @param parts 0 if it was put whole */
@@ -33,38 +29,38 @@ final class ETags {
 
     private ETags() {}
 
-    static boolean isOfParts(String tag) {
-        return tag.contains("-");
+    /** 0 if it names none. */
+    static int partsOf(String tag) {
+        return Tag.of(tag).map(Tag::parts).orElse(0);
     }
 
     /**
-     * Whether the bytes give their present ETag and cannot give the former. An ETag does not name the size of its parts, so
-     * only two with equally many are compared, as one tool makes them, and every size in whole MiB is tried.
+     * Whether the bytes give their present ETag, which shows the store's kind of ETags, and do not give the former. An ETag
+     * does not name the size of its parts, and nothing is concluded where that is unknown.
+     *
+     * @param reads of the former version
      */
-    static boolean showChange(String former, String present, OpenFile file) {
+    static boolean showChange(String former, List<FileRead> reads, String present, OpenFile file) {
         Tag then = Tag.of(former).orElse(null);
         Tag now = Tag.of(present).orElse(null);
-        if (then == null || now == null || then.parts() != now.parts() || then.equals(now)) {
+        if (then == null || now == null || then.equals(now)) {
             return false;
         }
-        List<String> possible = now.parts() == 0
-                ? List.of(HexFormat.of().formatHex(md5(file, 0, file.size())))
-                : partSizes(file.size(), now.parts()).stream()
-                        .map(bytes -> digestOfParts(file, bytes))
-                        .toList();
-        return possible.contains(now.digest()) && !possible.contains(then.digest());
+        Optional<Long> formerParts = reads.stream()
+                .filter(read -> read.stamp().equals(former))
+                .flatMap(read -> Stream.ofNullable(read.partBytes()))
+                .findFirst();
+        return gives(file, then, formerParts).equals(Optional.of(false))
+                && gives(file, now, file.partBytes()).orElse(false);
     }
 
-    /** None if there are too many to try. */
-    private static List<Long> partSizes(long bytes, int parts) {
-        if (parts == 1) {
-            return List.of(bytes);
-        }
-        long least = Math.max(LEAST_PART_MIB, Math.ceilDiv(bytes, parts * MIB));
-        long end = Math.ceilDiv(bytes, (parts - 1) * MIB);
-        return end - least > MOST_PART_SIZES
-                ? List.of()
-                : LongStream.range(least, end).mapToObj(size -> size * MIB).toList();
+    private static Optional<Boolean> gives(OpenFile file, Tag tag, Optional<Long> partBytes) {
+        Optional<String> digest = switch (tag.parts()) {
+            case 0 -> Optional.of(HexFormat.of().formatHex(md5(file, 0, file.size())));
+            case 1 -> Optional.of(digestOfParts(file, file.size()));
+            default -> partBytes.map(bytes -> digestOfParts(file, bytes));
+        };
+        return digest.map(tag.digest()::equalsIgnoreCase);
     }
 
     private static String digestOfParts(OpenFile file, long partBytes) {

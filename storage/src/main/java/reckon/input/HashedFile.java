@@ -18,6 +18,7 @@ final class HashedFile implements OpenFile {
     private final Store.Entry entry;
     private final String stamp;
     private final ReadHash hash;
+    private Optional<Long> partBytes = Optional.empty();
 
     HashedFile(Store store, Store.Entry entry) {
         this.store = store;
@@ -38,8 +39,14 @@ final class HashedFile implements OpenFile {
         return hash.result(entry.path(), stamp).crc();
     }
 
+    /** Lets its ETag stand in for the bytes that are not read. */
+    void noteParts() {
+        partBytes = file.partBytes();
+    }
+
     FileRead soFar() {
-        return hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
+        FileRead read = hash.result(entry.path(), hasItsStamp() ? stamp : FileRead.NO_STAMP);
+        return partBytes.map(read::inPartsOf).orElse(read);
     }
 
     /** A stamp vouches only for what was read between two sights of it. */

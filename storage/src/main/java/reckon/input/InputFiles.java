@@ -122,7 +122,8 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             }
             if (!versioned || !now.equals(file.fingerprint())) {
                 // Another bucket may be encrypted otherwise, and then its ETags are of another kind.
-                boolean tells = versioned && (!ETags.isOfParts(file.fingerprint()) || isInBucketOf(record.root()));
+                boolean tells = versioned
+                        && (ETags.partsOf(file.fingerprint()) + ETags.partsOf(now) == 0 || isInBucketOf(record.root()));
                 doubtful.add(new Wanted(file.path(), file.reads(), tells ? file.fingerprint() : "", List.of()));
             }
         }

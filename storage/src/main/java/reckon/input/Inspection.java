@@ -139,6 +139,6 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
     private static boolean differsInUnreadBytes(Store.Entry entry, Wanted wanted, OpenFile file) {
         return file.isVersioned()
                 && !ReadHash.coverAll(wanted.reads(), file.size())
-                && ETags.showChange(wanted.version(), entry.version(), file);
+                && ETags.showChange(wanted.version(), wanted.reads(), entry.version(), file);
     }
 }

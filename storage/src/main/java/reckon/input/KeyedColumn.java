@@ -63,14 +63,19 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
                                 ? new BigDecimal(key).compareTo(new BigDecimal(text)) == 0
                                 : bare(text).equals(bare))
                         || (mayBePart && isPartOfDate(name, key, text))
-                        || (!DAY_OR_MONTH.test(key) && text.matches("\\d{4}-\\d\\d.*") && bare(text).startsWith(bare))
+                        || (!DAY_OR_MONTH.test(key)
+                                && text.matches("\\d{4}-\\d\\d.*")
+                                && bare(text).startsWith(bare))
                         || TotalsLine.isLabel(text);
             }));
         }
         if (type.isFloatingPoint()) {
             return Optional.of(key).filter(NUMBER).map(_ -> ofFloats(name, key));
         }
-        if (type.kind() != Type.Kind.DATE && type.scale() == 0 && key.matches("\\d{4}-\\d\\d-\\d\\d") && !type.kind().name().startsWith("TIME")) {
+        if (type.kind() != Type.Kind.DATE
+                && type.scale() == 0
+                && key.matches("\\d{4}-\\d\\d-\\d\\d")
+                && !type.kind().name().startsWith("TIME")) {
             return Optional.of(ofCompactDates(name, key));
         }
         Matcher compact = COMPACT_DATE.matcher(key);
@@ -78,17 +83,21 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
         if (type.kind().name().startsWith("TIME") || (type.kind() == Type.Kind.DATE && !spelled.matches("\\d{4}-.*"))) {
             return Optional.empty();
         }
-        return TextType.of(type, Spelling.PLAIN, true).read(spelled).map(Exact::stored).map(value -> {
-            long low = value.longValue();
-            long high = value.shiftRight(Long.SIZE).longValue();
-            return new KeyedColumn(name, key, (values, row) -> {
-                if (values instanceof Vector.Wides wides && wides.high()[row] != high) {
-                    return false;
-                }
-                long stored = lowOf(values, row).orElse(low);
-                return stored == low || (mayBePart && type.scale() == 0 && isPartOfDate(name, key, Long.toString(stored)));
-            });
-        });
+        return TextType.of(type, Spelling.PLAIN, true)
+                .read(spelled)
+                .map(Exact::stored)
+                .map(value -> {
+                    long low = value.longValue();
+                    long high = value.shiftRight(Long.SIZE).longValue();
+                    return new KeyedColumn(name, key, (values, row) -> {
+                        if (values instanceof Vector.Wides wides && wides.high()[row] != high) {
+                            return false;
+                        }
+                        long stored = lowOf(values, row).orElse(low);
+                        return stored == low
+                                || (mayBePart && type.scale() == 0 && isPartOfDate(name, key, Long.toString(stored)));
+                    });
+                });
     }
 
     /** A NaN is a gap, as pandas may write one. A DOUBLE may have been widened from a FLOAT. */
@@ -106,7 +115,8 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
         long value = Long.parseLong(key.replace("-", ""));
         return new KeyedColumn(name, key, (values, row) -> {
             long stored = lowOf(values, row).orElse(value);
-            return stored == value || !COMPACT_DATE.matcher(Long.toString(stored)).matches();
+            return stored == value
+                    || !COMPACT_DATE.matcher(Long.toString(stored)).matches();
         });
     }
 

@@ -24,9 +24,12 @@ final class MeantKeys {
         SortedSet<String> keys = new TreeSet<>();
         for (String key : KeyedColumn.partsOfDates()) {
             List<AgreedFile> keyed = examples.stream()
-                    .filter(file -> HivePartitions.keysOf(file.file().path()).keySet().stream().anyMatch(key::equalsIgnoreCase))
+                    .filter(file -> HivePartitions.keysOf(file.file().path()).keySet().stream()
+                            .anyMatch(key::equalsIgnoreCase))
                     .toList();
-            long storing = keyed.stream().filter(file -> file.layout().positionOf(key) >= 0).count();
+            long storing = keyed.stream()
+                    .filter(file -> file.layout().positionOf(key) >= 0)
+                    .count();
             if (storing > 0 && (storing < keyed.size() || comparesAsPart(pipeline, key))) {
                 keys.add(key);
             }
@@ -39,8 +42,13 @@ final class MeantKeys {
                 .flatMap(step -> step.body().operators())
                 .flatMap(TextOrders::formulas)
                 .filter(test -> test instanceof Expr.Compare || test instanceof Expr.In)
-                .anyMatch(test -> sidesOf(test).anyMatch(side -> side instanceof Expr.Ref ref && ref.column().name().equalsIgnoreCase(key))
-                        && sidesOf(test).anyMatch(side -> side instanceof Expr.Literal literal && literal.text() != null && PART_OF_DATE.test(literal.text())));
+                .anyMatch(test -> sidesOf(test)
+                                .anyMatch(side -> side instanceof Expr.Ref ref
+                                        && ref.column().name().equalsIgnoreCase(key))
+                        && sidesOf(test)
+                                .anyMatch(side -> side instanceof Expr.Literal literal
+                                        && literal.text() != null
+                                        && PART_OF_DATE.test(literal.text())));
     }
 
     private static Stream<Expr> sidesOf(Expr test) {

@@ -11,6 +11,11 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
     /** Whether the store itself checks the version at every read, so that no fingerprint has to be computed. */
     boolean isVersioned();
 
+    /** Asks the store for the size of the parts in which this version was uploaded. Empty unless it has several equal ones. */
+    default Optional<Long> partBytes() {
+        return Optional.empty();
+    }
+
     /** When it had last been written as it was opened, unless it is versioned. */
     default long modifiedMillis() {
         return 0;

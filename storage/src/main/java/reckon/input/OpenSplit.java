@@ -87,7 +87,8 @@ final class OpenSplit implements FileRows {
                         // A warehouse's folders are named by the keys of runs.
                         .filter(_ -> !source.spec().published())
                         .flatMap(HivePartitions::textOf)
-                        .flatMap(key -> KeyedColumn.of(column.name(), column.type(), key, !Pins.isMeantKey(source, column.name())))
+                        .flatMap(key -> KeyedColumn.of(
+                                column.name(), column.type(), key, !Pins.isMeantKey(source, column.name())))
                         .orElse(null);
                 storedIndexes[i] = wanted.size();
                 wanted.add(

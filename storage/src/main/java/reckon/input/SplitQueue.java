@@ -106,6 +106,11 @@ final class SplitQueue implements AutoCloseable {
                 file.bypassCache();
             }
             Pieces pieces = Pieces.of(pin, file);
+            if (pieces instanceof ParquetPieces
+                    && !source.spec().published()
+                    && splits.get(index).firstPiece() == 0) {
+                file.noteParts();
+            }
             Optional<Integer> published = pins.checksumOf(splits.get(index).file());
             if (published.isPresent()
                     && !(pieces instanceof ParquetPieces parquet && parquet.checksEveryPage())

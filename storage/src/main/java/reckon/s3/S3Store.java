@@ -144,6 +144,22 @@ public final class S3Store {
         });
     }
 
+    /** The size of one part, counted from 1, of a version that was uploaded in parts. Empty if the store will not tell. */
+    public Optional<Long> bytesOfPart(S3Address object, String version, int part) {
+        return gateways.race("find the parts of " + object, client -> {
+            try {
+                return Optional.ofNullable(client.headObject(it -> it.bucket(object.bucket())
+                                .key(object.key())
+                                .partNumber(part)
+                                .ifMatch(version))
+                        .contentLength());
+            } catch (S3Exception e) {
+                // Not every store knows this request, and a run can do without the answer.
+                return Optional.empty();
+            }
+        });
+    }
+
     /** XML cannot hold most control characters, so keys travel encoded. The SDK decodes them. */
     private static ListObjectsV2Request.Builder listing(String bucket, String prefix) {
         return ListObjectsV2Request.builder().bucket(bucket).prefix(prefix).encodingType(EncodingType.URL);

@@ -262,19 +262,24 @@ class BucketInputTest extends InputFixture {
     void aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput() throws Exception {
         byte[] bytes = Files.readAllBytes(input.copy(
                 "SELECT i, md5(i::VARCHAR) AS t FROM range(200000) t(i)", "a.parquet", "COMPRESSION uncompressed"));
-        putInParts(bytes, 5 << 20);
-        Source source = pin(Input.spec("a.parquet"));
-        Scanner scanner = scanner(source, "i");
-        assertThat(Input.rows(scanner)).hasSize(200_000);
-        InputRecord record = InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)));
-        for (int partBytes : List.of(6 << 20, (5 << 20) + 1, bytes.length)) {
+        List<Integer> sizes = List.of(5 << 20, 5_500_000, bytes.length, 0);
+        List<InputRecord> records = new ArrayList<>();
+        for (int partBytes : sizes) {
             putInParts(bytes, partBytes);
-            assertThat(changedSince(record)).isEmpty();
+            Source source = pin(Input.spec("a.parquet"));
+            Scanner scanner = scanner(source, "i");
+            assertThat(Input.rows(scanner)).hasSize(200_000);
+            records.add(InputRecord.decode(InputRecord.of(root.toString(), List.of(source), List.of(scanner.scanned(0)))
+                    .encode()));
         }
-        bytes[bytes.length / 2] ^= 1;
-        for (int partBytes : List.of(5 << 20, 6 << 20)) {
-            putInParts(bytes, partBytes);
-            assertThat(changedSince(record)).contains("a.parquet");
+        for (boolean changed : List.of(false, true)) {
+            for (int partBytes : List.of(6 << 20, 0)) {
+                putInParts(bytes, partBytes);
+                assertThat(records)
+                        .allSatisfy(record ->
+                                assertThat(changedSince(record).isPresent()).isEqualTo(changed));
+            }
+            bytes[bytes.length / 2] ^= 1;
         }
     }
 
@@ -285,7 +290,12 @@ class BucketInputTest extends InputFixture {
         }
     }
 
+    /** @param partBytes 0 to put it whole */
     private void putInParts(byte[] bytes, int partBytes) {
+        if (partBytes == 0) {
+            s3.put(root.resolve("a.parquet"), bytes);
+            return;
+        }
         String bucket = root.bucket();
         String key = root.resolve("a.parquet").key();
         var _ = s3.call("upload in parts", client -> {

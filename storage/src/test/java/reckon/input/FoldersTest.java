@@ -205,7 +205,9 @@ class FoldersTest extends InputFixture {
                     new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
                     catalog::pin);
             InputFiles files = new InputFiles(input.root.toString(), input.site, new TreeMap<>());
-            return catalog.check(pipeline, pipeline.sources(), files, _ -> true).sources().getFirst();
+            return catalog.check(pipeline, pipeline.sources(), files, _ -> true)
+                    .sources()
+                    .getFirst();
         }
     }
 
