@@ -19,12 +19,26 @@ bill. Freeing the numbers repeats them in the first case, and publishing the run
 
 After a cancellation, the next poll of the cancelled submission and a new submission of the same job are the same bytes. The first must be told `Cancelled`, and the second must run.
 Reckon joins either to work that is still under way, and otherwise starts the key again. So a new submission can be told `Cancelled`, and a cancelled one can be published. Keeping
-the answer would only move the mistake, and refusing such polls would break programs that follow the manual. `PollWithoutTicketTest`.
+the answer would only move the mistake, and refusing such polls would break programs that follow the manual. `PollWithoutTicketTest`, `JoinedPollTest`.
 
 ## A warehouse that refuses every coordinator
 
 Runs wait, the leadership goes round, and `status` says why. That was suspected of being a hang. It is meant: the run goes on by itself once the warehouse is mended, as
 `RefusedWritesTest` shows for one coordinator, and a deadline or `cancel` ends it meanwhile. Each new leader may redo a part of the run's work.
+
+## A long or hung read of a run's output
+
+A read of a whole run is given up when its leader's term ends, so that the client of a hanging warehouse gets to the next leader. While writes hang, terms last 15 s,
+and a longer read never ends. Letting it outlast the term would give output without a majority, and call a run damaged that the next leader has retired. `LongOutputTest`.
+
+Reads of one run go one at a time, and four runs at once, since many at once ended coordinators for memory. A read that never returns keeps its place until that coordinator is
+restarted. A time limit on the wait would let the repeats of one hung run take all four places. Both need a read that reports its progress, which was not built. The hung
+read was found by reading and is shown only in process. `HungReadTest`.
+
+## A store that does not sync, and a file of release 0.1.0
+
+S3 has no request that shows whether an object is synced, and the store has the only copy. The first release recorded no checksum, and one taken now would vouch for any
+damage that is already there. `KnownWarehouseLimitsTest`, where a deletion stands in for the power loss.
 
 ## A direct reader sees a run without its files for a moment
 

@@ -9,18 +9,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.known.ExpectedToFail;
+import reckon.input.PublishedFile;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.RunProfile;
 import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
-/** What a reader who goes past Reckon can see for a moment. It needs the warehouse's own steps to show. */
+/** Limits that need the warehouse's own steps to show. */
 class KnownWarehouseLimitsTest {
     private static final Receipt RUN = new Receipt(
             "ledger",
@@ -90,6 +93,39 @@ class KnownWarehouseLimitsTest {
         ExpectedToFail.because(
                 "a run whose staging is emptied during its rename shows without a file before it is taken back",
                 () -> assertThat(partialAt).isEmpty());
+    }
+
+    /** A deletion stands in for the power loss. */
+    @Test
+    void aPublishedRunOutlastsAStoreThatForgetsWhatItAcknowledged() throws IOException {
+        S3Store store = LocalS3.shared().store();
+        S3Layout layout = new S3Layout(LocalS3.shared().newBucket().resolve("warehouse"));
+        Warehouse warehouse = new S3Warehouse(store, layout);
+        Publication run = staged(new S3Staging(store, layout, RUN.runId(), root));
+        warehouse.publish(run);
+        store.delete(S3Address.parse(run.files().getFirst().location()));
+        assertThat(warehouse.find("night")).isPresent();
+        ExpectedToFail.because(
+                "the store has the only copy, and no way to ask whether it is synced",
+                () -> assertThat(warehouse.missing(RUN.runId(), run.files())).isEmpty());
+    }
+
+    @Test
+    void damageInAFileOfTheFirstReleaseIsFound() throws IOException {
+        PathUtils.copyDirectory(Path.of("../storage/src/test/resources/format-1/warehouse"), root);
+        Warehouse.Published night =
+                Warehouse.open(root.toString()).find("night").orElseThrow();
+        PublishedFile file = new PublishedFile(
+                "night", night.paths().getFirst(), night.files().getFirst());
+        Path place = root.resolve(file.path());
+        byte[] bytes = Files.readAllBytes(place);
+        PublishedFile.confirm(root.toString(), List.of(file));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(place, bytes);
+        ExpectedToFail.because(
+                "nothing has recorded its bytes",
+                () -> assertThatThrownBy(() -> PublishedFile.confirm(root.toString(), List.of(file)))
+                        .hasMessageContaining("has changed"));
     }
 
     private static Publication staged(Staging staging) throws IOException {
