@@ -1,12 +1,20 @@
-# A date that picks the day's rate lets yesterday's events be billed again
+# A date that picked the day's rate let yesterday's events be billed again
 
-**Found by** an independent tester (a model). **Open;** no fix was tried.
+**Found by** an independent tester (a model).
 
-**How it showed.** With `WHERE valid = getvariable('day')` on a small file of rates, the very same dated events were billed under the next date, with exit 0. 0.6.0 does that too,
-unless a check reads the rates: that form came with the fix for runs by region beside a check.
+**How it showed.** With `WHERE valid = getvariable('day')` on a small file of rates, the very same dated events were billed under the next date, with exit 0.
 
-**Cause.** Filters are compared for the whole pipeline, so one on the rates passes for one on the events. The fix left to try is to keep them by source.
+**Cause.** Filters were compared for the whole pipeline, so one on the rates passed for one on the events.
 
-**Why the change stays.** Without it, a second run over each night's events was refused every night, and its `--again` switched the guard off.
+**Fix.** A night keeps, for each source, a hash of the constants in the tests that read its columns. A source that is chosen as before has the other night's events if it keeps
+the times of a day that only that night names, or is unchanged after it was new on every earlier night. The second sign also works under a printed date, beside rates of any size.
 
-**Test.** `UndecidableNightsTest.norAreYesterdaysEventsUnderADateThatPicksTheDaysRate`, expected to fail.
+**What lost.** To compare only the events' filters: a filter on the customers picks events through the join, so one run for each region or billing cycle would be refused.
+To take any dated source for the events: a card of rates that are valid from the 4th refused the readings of the 5th. So a dated source must be twice as large as what differs beside it,
+and, unless that has under 16 rows, the largest and have an id.
+
+**What is left.** Events without a time of their day pass until they have been new on two nights. A list of contracts at each day's rate gives the same bytes, and is due again.
+
+**Cost.** One `--again` for fees at the day's rate, or billing cycles beside a check of the customers, on a list that is dated the first run's day. None if two such nights are published.
+
+**Test.** `PickedRowsTest.aDateThatPicksTheDaysRateMakesNoOtherNightOfYesterdaysEvents`, and the tests after it.

@@ -1,10 +1,15 @@
-# Readings were refused beside a variable for the month
+# Readings were refused beside a variable for the month, and then billed twice
 
-**Found by** an independent tester (a model). **Open;** no fix was tried.
+**Found by** an independent tester (a model).
 
-**How it showed.** With the variables `day` and `month`, the second night of meter readings was refused, though each row had a new date. 0.6.0 ran it. After the advised `--again`,
-yesterday's readings beside new rates were billed twice, as with 0.6.0.
+**How it showed.** With the variables `day` and `month`, the second night of meter readings was refused, though each row had a new date. After the advised `--again`,
+yesterday's readings beside new rates were billed twice.
 
-**Cause.** `Resemblance.outweighsVariables` takes a shared month for the same night. The two nights are then a precedent that does not ask whether the events are unchanged.
+**Cause.** A shared month was taken for the same night. The two nights were then a precedent that did not ask whether the events were unchanged.
 
-**Test.** `UndecidableNightsTest.readingsOfANewDayRunBesideAVariableForTheMonth`, expected to fail. The second bill has none.
+**Fix.** A month does not make one night of readings that are each dated their own day in it. And a precedent must have kept as much as the run does: if the run's largest or dated source is
+unchanged, so must the precedent's be. That holds for every precedent, such as readings that come a day late.
+
+**What lost.** To ignore a month beside a day: a month's correction under a new date of the run would pass. One time for all rows may be that of an export, so such readings still need `--again` once.
+
+**Test.** `LabelsTest.readingsRunBesideAVariableForTheMonthAndYesterdaysBesideNewRatesDoNot`, `aMonthsCorrectionIsNoOtherNightForItsDateOfExport`.

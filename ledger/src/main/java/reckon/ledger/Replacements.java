@@ -105,13 +105,13 @@ public final class Replacements {
         Optional<Resemblance> rows = Resemblance.of(night, former);
         String lost = " so its bills would drop out of published/. Check the key after --replaces.";
         if (night.isForAnotherPeriodThan(former)) {
-            boolean same = rows.map(Resemblance::isCertainWhateverIsChosen)
+            boolean same = rows.map(Replacements::billsAllItsRows)
                     .orElse(former.sources().isEmpty());
             return same
                     ? Optional.empty()
                     : Optional.of(new Refused(
                             Reason.INVALID,
-                            "Run '%s' is for another date and has other rows,%s If that run should not stand, give --again too."
+                            "Run '%s' is for another date and may have other rows,%s If that run should not stand, give --again too."
                                     .formatted(key, lost)));
         }
         boolean otherValues = night.isForOtherValuesThan(former);
@@ -119,12 +119,16 @@ public final class Replacements {
                 || line.stream().anyMatch(earlier -> continues(run.key(), earlier.key()));
         return rows.filter(found -> !namesIt
                         && (found.showsAnotherNight()
-                                || (otherValues && found.passesTheSameRows() && !found.isCertainWhateverIsChosen())))
+                                || (otherValues && found.passesTheSameRows() && !billsAllItsRows(found))))
                 .map(_ -> new Refused(
                         Reason.INVALID,
                         ("Run '%s' has other rows, and may be another night,%s If that run should not stand, use a key"
                                         + " that starts with its own, such as '%1$s-b', or give --again too.")
                                 .formatted(key, lost)));
+    }
+
+    private static boolean billsAllItsRows(Resemblance rows) {
+        return rows.isCertainWhateverIsChosen() && !rows.mayLeaveRowsBehind();
     }
 
     /** As {@code night-1-b} does {@code night-1}, and {@code night-10} does not. */

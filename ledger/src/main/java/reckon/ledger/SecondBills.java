@@ -155,7 +155,7 @@ final class SecondBills {
             if (rows.sharesARow() && (!retired || run.profile().replaces() != null)) {
                 return Optional.of(retired ? Sign.ROW_OF_RETIRED_RUN : Sign.ROW_NOT_LEFT_OUT);
             }
-            if (night.isForOtherValuesThan(rival.night)
+            if ((night.isForOtherValuesThan(rival.night) && !(rows.sharesARow() && rows.outweighsVariables()))
                     || (retired && !rows.sharesARow() && !night.isForThePeriodOf(rival.night))) {
                 return Optional.empty();
             }
@@ -189,14 +189,15 @@ final class SecondBills {
             return rows.repeatedFile(rival.run.key())
                     .filter(_ -> night.filtersAs(rival.night)
                             && !isDue(rival, precedents(rival, _ -> true), SecondBills::shareAFile))
-                    .map(_ -> Sign.SAME_FILE);
+                    .map(_ -> Sign.SAME_FILE)
+                    .or(() -> signOfStaleEvents(rival, rows));
         }
         boolean certain = rows.isCertainWhateverIsChosen();
         Predicate<Resemblance> related = theirs -> theirs.isOfOneKind() || !rows.isOfOneKind();
         boolean movedBound = night.filtersUnseenOtherwiseThan(rival.night);
         BiPredicate<Rival, Rival> alike = (one, two) -> one.night.filtersUnseenOtherwiseThan(two.night) == movedBound
                 && Resemblance.of(one.night, two.night)
-                        .filter(related)
+                        .filter(related.and(rows::keepsNoMoreThan))
                         .filter(certain ? Resemblance::isCertainWhateverIsChosen : Resemblance::outweighsVariables)
                         .isPresent();
         Sign sign = certain && !movedBound && isOneDaysEvents(rival, rows) ? Sign.RELABELLED : Sign.OTHER_LABEL;
@@ -205,6 +206,18 @@ final class SecondBills {
                 rival, related.and(theirs -> movedBound || theirs.likeness().isAtLeastAsAlikeAs(Likeness.CHANGED)));
         boolean due = (sign == Sign.OTHER_LABEL && isDue(rival, precedents, alike)) || areUsualLabels(rival, alike);
         return Optional.of(sign).filter(_ -> !due);
+    }
+
+    private Optional<Sign> signOfStaleEvents(Rival rival, Resemblance rows) {
+        BiPredicate<Rival, Rival> alike = (one, two) -> Resemblance.of(one.night, two.night)
+                .flatMap(theirs -> theirs.staleEvents(_ -> false))
+                .isPresent();
+        return rows.staleEvents(this::wasNewEveryNight)
+                .filter(source -> !isDue(
+                        rival,
+                        precedents(rival, theirs -> theirs.isOfOneKind() && !theirs.hasOtherRowsIn(source)),
+                        alike))
+                .map(_ -> Sign.STALE_EVENTS);
     }
 
     /** Whether these very two values have had the same rows before, as two charges on each night's events do. */

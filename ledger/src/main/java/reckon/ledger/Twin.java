@@ -27,6 +27,7 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
         ROW_OF_RETIRED_RUN,
         SAME_FILE,
         OTHER_LABEL,
+        STALE_EVENTS,
         SAME_EVENTS,
         DOUBT;
 
@@ -80,6 +81,13 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
                 ("This night is already billed, as far as can be told: %s, and %s. Nothing shows that the other value of '%s'"
                                         + " picks other rows.")
                                 .formatted(twin, doubt().formatted(rows.source()), String.join("', '", unlike(night)))
+                        + waysOn(standing)
+                        + " If such rows are due for each value, as fixed fees are, give --again this once; later runs will"
+                        + " not need that.";
+            case STALE_EVENTS ->
+                ("This night is already billed, as far as can be told: %s for the events that this run has. Another value of"
+                                        + " '%s' picks no others of them. Check that the input is this night's.")
+                                .formatted(twin, String.join("', '", unlike(night)))
                         + waysOn(standing)
                         + " If such rows are due for each value, as fixed fees are, give --again this once; later runs will"
                         + " not need that.";

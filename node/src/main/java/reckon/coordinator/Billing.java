@@ -24,11 +24,13 @@ import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
 import reckon.plan.Zones;
 import reckon.plan.night.Billed;
+import reckon.plan.night.Choice;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.rewrite.BilledAgain;
+import reckon.planner.rewrite.Conditions;
 import reckon.planner.rewrite.FilterConstants;
 import reckon.planner.rewrite.LeavesOutBilled;
 import reckon.planner.rewrite.NumberedColumns;
@@ -91,6 +93,7 @@ final class Billing {
                 (one, two) -> billed.stream()
                         .anyMatch(source ->
                                 !source.isPublished() && source.merged().containsAll(List.of(one, two))));
+        Conditions conditions = new Conditions(plans.rewritten(), constants::isSeen);
         filters = new Night.Filters(
                 hashOf(constants.all()),
                 hashOf(constants.unsampled()),
@@ -99,7 +102,14 @@ final class Billing {
                         hashOf(constants.upper()),
                         hashOf(constants.rest()),
                         hashOf(constants.hidden().keySet()),
-                        hashOf(constants.hidden())));
+                        hashOf(constants.hidden())),
+                constants.hidesBounds(),
+                Lists.map(
+                        billed,
+                        source -> new Choice(
+                                source.source(),
+                                hashOf(constants.testing(source.merged())),
+                                conditions.of(source.merged()))));
     }
 
     private static Pipeline tellingItsDay(Planning planning) {

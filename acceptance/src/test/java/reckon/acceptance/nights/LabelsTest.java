@@ -321,6 +321,46 @@ class LabelsTest {
         office.assertBilled(rollUp, set("2027-01", "bob"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void readingsRunBesideAVariableForTheMonthAndYesterdaysBesideNewRatesDoNot(int daysLate) {
+        String sql = numbered("""
+                SELECT id, amount * rate AS due, getvariable('day') AS billed_on, getvariable('by') AS month
+                FROM 'readings.parquet' JOIN 'customers.parquet' USING (customer)""");
+        String readings =
+                "SELECT range AS id, range %% 40 AS customer, DATE '2027-01-0%d' AS day, range * %<d.5 AS amount FROM range(300)";
+        for (int day = 4; day <= 6; day++) {
+            office.write("readings.parquet", readings.formatted(day - 2 * daysLate));
+            Object[] night = with(set("2027-01-0" + day, "2027-01"), "again", daysLate > 0 && day == 5);
+            office.publish(day == 6 ? "first" : "night" + day, sql, night);
+        }
+        office.writeCustomers(40, "2.5");
+        office.assertBilled(sql, set("2027-01-07", "2027-01"));
+    }
+
+    @Test
+    void aMonthsCorrectionIsNoOtherNightForItsDateOfExport() {
+        String sql = numbered("""
+                SELECT id, amount, getvariable('day') AS run, getvariable('by') AS month FROM 'orders.parquet'""");
+        String orders =
+                "SELECT range AS id, range * %d.5 AS amount, TIMESTAMP '2027-01-0%<d 06:00' AS exported FROM range(100)";
+        office.write("orders.parquet", orders.formatted(4));
+        office.publish("first", sql, set("2027-01-04", "2027-01"));
+        office.write("orders.parquet", orders.formatted(5));
+        office.assertBilled(sql, set("2027-01-05", "2027-01"));
+    }
+
+    @Test
+    void aRetiredNightsFilesAreNotBilledAgainUnderAnotherLabel() {
+        String sql = numbered(
+                "SELECT id, getvariable('by') AS operator FROM 'events/*.parquet' ANTI JOIN $billed USING (id)");
+        office.publish("first", sql, set("", "ann"));
+        office.retire("first");
+        assertThat(office.refusal("second", sql, set("", "bob"))).contains("already billed", office.key("first"));
+        office.deliver(2000);
+        office.publish("second", sql, set("", "bob"));
+    }
+
     private static String deduplicated(String filter) {
         return numbered("""
                 SELECT id, weight, getvariable('day') AS day, getvariable('by') AS run

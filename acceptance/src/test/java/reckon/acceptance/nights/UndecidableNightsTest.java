@@ -7,7 +7,6 @@ import static reckon.acceptance.nights.Office.numbered;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
@@ -205,41 +204,6 @@ class UndecidableNightsTest {
         isBilledAgain(
                 "it passes for a fee on a list that was counted anew",
                 office.submit("second", sql, "variables", Map.of("by", "di")));
-    }
-
-    @Test
-    void norAreYesterdaysEventsUnderADateThatPicksTheDaysRate() {
-        String sql = numbered("""
-                SELECT id, weight * rate AS amount FROM 'events/*.parquet', 'rates.parquet'
-                WHERE valid = getvariable('day')::DATE""");
-        office.deliver(0);
-        office.write(
-                "rates.parquet", "SELECT DATE '2027-01-01' + range::INT AS valid, range + 1.5 AS rate FROM range(29)");
-        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
-        isBilledAgain(
-                "a filter on the rates passes for one on the events",
-                office.submit("second", sql, "variables", Map.of("day", "2027-01-05")));
-    }
-
-    @Test
-    void readingsOfANewDayRunBesideAVariableForTheMonth() {
-        String sql = numbered("""
-                SELECT id, amount * rate AS due, getvariable('day') AS billed_on, getvariable('month') AS month
-                FROM 'readings.parquet' JOIN 'customers.parquet' USING (customer)""");
-        IntFunction<JsonNode> night = day -> {
-            String date = "2027-01-0" + day;
-            office.write(
-                    "readings.parquet",
-                    "SELECT range AS id, range %% 40 AS customer, DATE '%s' AS day, range * %d.5 AS amount FROM range(300)"
-                            .formatted(date, day));
-            return office.submit(date, sql, "variables", Map.of("day", date, "month", "2027-01"));
-        };
-        office.writeCustomers(40, "2.5");
-        assertThat(night.apply(4).path("state").asString("")).isEqualTo("published");
-        JsonNode next = night.apply(5);
-        ExpectedToFail.because(
-                "the shared month passes for the same night",
-                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
     }
 
     @Test

@@ -2,6 +2,7 @@ package reckon.plan.night;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
@@ -69,13 +70,24 @@ public record Night(
      *
      * @param unsampled of those whose effect no sample shows
      * @param bounds null up to release 0.6.0
+     * @param hidesBounds whether one scan has a bound while another adds all rows to the sample; null up to release 0.7.0
+     * @param choices one for each source; none up to release 0.7.0
      */
     public record Filters(
             String all,
             String unsampled,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Bounds bounds) {
+            Bounds bounds,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean hidesBounds,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Choice> choices) {
+        public Filters {
+            choices = Objects.requireNonNullElse(choices, List.of());
+        }
+
         /** Where one bound moves alone, the rows of one night are among the other's. New input may lie above a lower one. */
         private boolean mayPickUnseenBeside(Filters other, boolean sameInput) {
             Bounds theirs = other.bounds;
@@ -215,6 +227,19 @@ public record Night(
                 .toList();
     }
 
+    /** The days that it names and the other night does not. */
+    List<LocalDate> daysUnlike(Night other) {
+        return days().filter(day -> other.days().noneMatch(day::equals)).toList();
+    }
+
+    /** Whether all the periods that both name are months in which the day lies. */
+    boolean sharesOnlyTheMonthOf(LocalDate day, Night other) {
+        return sharedVariables(other)
+                .filter(name -> hasValueOf(other, name))
+                .flatMap(name -> periodIn(name).stream())
+                .allMatch(YearMonth.from(day).toString()::equals);
+    }
+
     /** The days that its variables name. */
     Stream<LocalDate> days() {
         return values.values().stream().flatMap(Night::dayOf);
@@ -234,12 +259,12 @@ public record Night(
      * @param sameInput whether neither had more rows to choose from
      */
     boolean picksUnseenBeside(Night other, boolean sameInput) {
-        return picksAnotherDayThan(other)
+        return picksApartFrom(other)
                 || (filters != null && other.filters != null && filters.mayPickUnseenBeside(other.filters, sameInput));
     }
 
     public boolean filtersOtherwiseThan(Night other) {
-        return picksAnotherDayThan(other)
+        return picksApartFrom(other)
                 || (filters != null
                         && other.filters != null
                         && !(filters.all.equals(other.filters.all)
@@ -256,7 +281,67 @@ public record Night(
         return filters != null && other.filters != null && !filtersOtherwiseThan(other);
     }
 
-    private boolean picksAnotherDayThan(Night other) {
+    /**
+     * Whether a bound has moved so that it may drop rows which the other night took. A later end alone drops none.
+     *
+     * @param sampleMayShowIt whether a sample has fewer rows than the other night's
+     */
+    boolean mayLeaveBehindRowsOf(Night other, boolean sampleMayShowIt) {
+        if (filters == null || other.filters == null || filtersAs(other)) {
+            return false;
+        }
+        Bounds own = filters.bounds;
+        Bounds theirs = other.filters.bounds;
+        boolean lower = own == null || theirs == null || !own.lower.equals(theirs.lower);
+        boolean upper = own == null || theirs == null || !own.upper.equals(theirs.upper);
+        boolean unseen = filtersUnseenOtherwiseThan(other)
+                || Boolean.TRUE.equals(filters.hidesBounds)
+                || Boolean.TRUE.equals(other.filters.hidesBounds);
+        return isForAnotherPeriodThan(other)
+                ? (lower || (upper && isForAnEarlierPeriodThan(other))) && (unseen || sampleMayShowIt)
+                : lower && upper && unseen;
+    }
+
+    Choice choiceOf(Billed source) {
+        return Stream.ofNullable(filters)
+                .flatMap(own -> own.choices.stream())
+                .filter(choice -> choice.source() == source.source())
+                .findFirst()
+                .orElse(Choice.NONE);
+    }
+
+    /**
+     * Whether the two take different rows of their events, by conditions that exclude each other. Beside a source of the other
+     * night's day, it may be the rates.
+     */
+    boolean picksApart(Billed source, Night other, Billed its) {
+        return isEvents(source)
+                && other.isEvents(its)
+                && source.isKindOf(its)
+                && source.reading().equals(its.reading())
+                && choiceOf(source).excludes(other.choiceOf(its))
+                && sources.stream()
+                        .filter(beside -> beside.source() != source.source())
+                        .noneMatch(beside -> other.daysUnlike(this).stream().anyMatch(beside.sample()::isDated));
+    }
+
+    /** The largest source, or the one that looks up its unique keys. */
+    private boolean isEvents(Billed source) {
+        Billed largest = sources.getFirst();
+        return !source.isPublished()
+                && (largest.source() == source.source()
+                        || (largest.lookedUpBy() != null
+                                && source.merged().contains(largest.lookedUpBy())
+                                && largest.sample().isUniqueIn(largest.sample().keys())));
+    }
+
+    private boolean picksApartFrom(Night other) {
+        return picksAnotherDayThan(other)
+                || sources.stream()
+                        .anyMatch(source -> other.sources.stream().anyMatch(its -> picksApart(source, other, its)));
+    }
+
+    boolean picksAnotherDayThan(Night other) {
         return variablesUnlike(other).stream().anyMatch(name -> name.startsWith(PICKED));
     }
 

@@ -30,8 +30,9 @@ public final class Resemblance {
         this.night = night;
         this.other = other;
         List<Match> all = sources.stream()
-                .flatMap(source ->
-                        otherSources.stream().map(former -> new SourcePair(source, former, night.selectsAs(other))))
+                .flatMap(source -> otherSources.stream()
+                        .map(former ->
+                                new SourcePair(source, former, night.selectsAs(other), areApart(source, former))))
                 .map(pair -> new Match(pair, pair.likeness()))
                 .toList();
         own = sources.stream()
@@ -45,6 +46,11 @@ public final class Resemblance {
                         .toList()))
                 .toList();
         deciding = decide(asReferenceTable(own.getFirst()), asReferenceTable(others.getFirst()));
+    }
+
+    /** A source that another looks up may be versions of the rates, unless it is dated the night's day. */
+    private boolean areApart(Billed source, Billed former) {
+        return night.picksApart(source, other, former) && (source.lookedUpBy() == null || isDated(source));
     }
 
     /** Empty if one of them bills from no source. */
@@ -137,7 +143,7 @@ public final class Resemblance {
     public boolean outweighsVariables() {
         boolean otherDate = night.isForAnotherPeriodThan(other)
                 && other.isForAnotherPeriodThan(night)
-                && !night.isForThePeriodOf(other);
+                && (!night.isForThePeriodOf(other) || areReadingsOfTwoDays());
         boolean alike = hasEventsOfTheOtherDay()
                 || keepsItsLargestSource()
                 || (night.isForThePeriodOf(other) && rollsUpARunAgain())
@@ -146,6 +152,81 @@ public final class Resemblance {
                 || (alike
                         && !night.filtersOtherwiseThan(other)
                         && own.stream().noneMatch(match -> match.likeness == Likeness.OTHER));
+    }
+
+    /** A month that both name does not make them one night. */
+    private boolean areReadingsOfTwoDays() {
+        return night.daysUnlike(other).stream()
+                .filter(day -> night.sharesOnlyTheMonthOf(day, other))
+                .anyMatch(day -> other.daysUnlike(night).stream()
+                        .anyMatch(othersDay -> own.stream()
+                                .anyMatch(match -> !match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
+                                        && match.pair.isDatedApart(day, othersDay))));
+    }
+
+    /**
+     * The source that has the other date's events, chosen as they were then, whatever the date picks of another source.
+     *
+     * @param wasNewEveryNight by the name of a source
+     */
+    public Optional<String> staleEvents(Predicate<String> wasNewEveryNight) {
+        if (!night.isForAnotherPeriodThan(other) || night.picksAnotherDayThan(other)) {
+            return Optional.empty();
+        }
+        return own.stream()
+                .filter(events -> events.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS) && isChosenAlike(events))
+                // One row is the rate of the day, whatever its id.
+                .filter(_ ->
+                        own.stream().noneMatch(match -> match.likeness == Likeness.OTHER && match.pair.mostRows() >= 2))
+                .filter(events -> (other.daysUnlike(night).stream().anyMatch(events.pair::keepsTimesOf)
+                                && isNoTable(events))
+                        || (events.likeness == Likeness.SAME
+                                && wasNewEveryNight.test(events.pair.own().name())))
+                .map(events -> events.pair.own().name())
+                .findFirst();
+    }
+
+    private boolean isChosenAlike(Match match) {
+        return night.choiceOf(match.pair.own())
+                .constants()
+                .equals(other.choiceOf(match.pair.other()).constants());
+    }
+
+    /** Rates may be dated a day too. Whether nothing looks it up, and what differs beside it is too small to be the events. */
+    private boolean isNoTable(Match events) {
+        return !events.pair.keepsLookedUpKeys()
+                && own.stream()
+                        .filter(match ->
+                                !match.equals(events) && !(match.likeness == Likeness.SAME && isChosenAlike(match)))
+                        .map(match -> match.pair.mostRows())
+                        .allMatch(rows -> 2 * rows < events.pair.mostRows()
+                                && (rows < SourcePair.LEAST_KEYS
+                                        || (events.equals(own.getFirst())
+                                                && events.pair.own().sample().hasAUniqueId())));
+    }
+
+    /** Whether two other nights kept as much of what may be these events. New readings are no precedent for stale ones. */
+    public boolean keepsNoMoreThan(Resemblance precedent) {
+        return own.stream()
+                .filter(match ->
+                        isOfTheOtherDay(match) || (match.likeness == Likeness.SAME && match.equals(own.getFirst())))
+                .allMatch(match -> precedent.own.stream()
+                        .filter(theirs -> theirs.pair.own().isKindOf(match.pair.own()))
+                        .map(theirs -> theirs.likeness == Likeness.SAME
+                                || (match.likeness != Likeness.SAME && precedent.isOfTheOtherDay(theirs)))
+                        .reduce(Boolean::logicalOr)
+                        .orElse(true));
+    }
+
+    /** Whether its filters may drop rows that the other night billed, though the samples look the same. */
+    public boolean mayLeaveRowsBehind() {
+        return night.mayLeaveBehindRowsOf(
+                other,
+                own.stream()
+                        .anyMatch(match -> match.pair
+                                .own()
+                                .sample()
+                                .hasFewerRowsThan(match.pair.other().sample())));
     }
 
     private boolean rollsUpARunAgain() {
@@ -159,13 +240,16 @@ public final class Resemblance {
     }
 
     private boolean hasEventsOfTheOtherDay() {
-        return own.stream()
-                .filter(match -> match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS))
-                .anyMatch(match -> other.days()
+        return own.stream().anyMatch(this::isOfTheOtherDay);
+    }
+
+    private boolean isOfTheOtherDay(Match match) {
+        return match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS)
+                && other.days()
                         .anyMatch(
                                 match.likeness == Likeness.SAME_KEYS
                                         ? match.pair::keepsTimesOf
-                                        : match.pair.own().sample()::isDated));
+                                        : match.pair.own().sample()::isDated);
     }
 
     /** Whether it is unchanged and no reference table, and what has changed is too small to be the events, and not new. */
@@ -279,7 +363,7 @@ public final class Resemblance {
                         table.lookedUpBy() != null && source.pair.own().merged().contains(table.lookedUpBy()))
                 .findFirst()
                 .orElse(null);
-        if (asking == null || match.likeness == Likeness.UNRELATED) {
+        if (asking == null || match.likeness == Likeness.UNRELATED || match.pair.picksOtherIdsUnseen()) {
             return match;
         }
         if (asking.likeness.isAtLeastAsAlikeAs(Likeness.SAME_KEYS) && (table.isPublished() || match.pair.keepsKeys())) {

@@ -130,7 +130,7 @@ public record RowSample(
      */
     boolean lacksARowOf(RowSample one, RowSample two, boolean unlessRuledOut) {
         List<String> ids = one.ids();
-        boolean fewer = passed != null && one.passed != null && passed.rows < one.passed.rows;
+        boolean fewer = hasFewerRowsThan(one);
         boolean inBoth = one.whole == null
                 || two.whole == null
                 || one.whole.overlap(two.whole).isSome();
@@ -193,6 +193,10 @@ public record RowSample(
         return passed != null && other.passed != null && passed.rows == other.passed.rows;
     }
 
+    boolean hasFewerRowsThan(RowSample other) {
+        return passed != null && other.passed != null && passed.rows < other.passed.rows;
+    }
+
     Sketch column(String name) {
         return columns.getOrDefault(name, Sketch.UNKNOWN);
     }
@@ -200,6 +204,10 @@ public record RowSample(
     /** Whether nearly every row has a value of its own in one of this sample's sketches. */
     boolean isUniqueIn(@Nullable Sketch values) {
         return values != null && !values.hashes().isEmpty() && values.estimate() >= NEARLY_ALL * rows();
+    }
+
+    boolean hasAUniqueId() {
+        return ids().stream().map(this::column).anyMatch(this::isUniqueIn);
     }
 
     boolean isEmpty() {

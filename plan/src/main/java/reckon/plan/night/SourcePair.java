@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Compares a source of one run with a source of another. A sign of the same rows is looked for before any sign against.
  *
  * @param sameSelection whether both runs' filters are sure to pass the same rows of a file
+ * @param apart whether they are events of which none passes both runs' filters, which the samples may not show
  */
-record SourcePair(Billed own, Billed other, boolean sameSelection) {
+record SourcePair(Billed own, Billed other, boolean sameSelection, boolean apart) {
     /** In a shorter list the customers are as unique as the ids. */
     static final int LEAST_KEYS = 16;
 
@@ -25,13 +26,25 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
             }
             return own.sharesARunWith(other) ? Likeness.CHANGED : Likeness.OTHER;
         }
-        if ((wholeRows().isMost() || own.filesSharedWith(other).isMost()) && !picksOtherRows()) {
+        if (picksOtherIdsUnseen()) {
+            return Likeness.OTHER;
+        }
+        if (sharesMost() && !picksOtherRows()) {
             return Likeness.SAME;
         }
         if (own.name().equals(other.name()) && hasRenamedIds()) {
             return Likeness.SAME_KEYS;
         }
         return own.isKindOf(other) ? ofOtherBytes() : Likeness.UNRELATED;
+    }
+
+    private boolean sharesMost() {
+        return wholeRows().isMost() || own.filesSharedWith(other).isMost();
+    }
+
+    /** Other rows of the same input have other ids, if each row has its own. */
+    boolean picksOtherIdsUnseen() {
+        return apart && sharesMost() && ours().hasAUniqueId() && theirs().hasAUniqueId();
     }
 
     private Likeness ofOtherBytes() {
@@ -79,6 +92,14 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
     /** Whether both have mostly the same times in a column that lies in the day. */
     boolean keepsTimesOf(LocalDate day) {
         return ours().timesIn(day).stream().anyMatch(time -> column(time).isMost());
+    }
+
+    /** Whether each has the times of its own day in one column: a date, or more times than an export has. */
+    boolean isDatedApart(LocalDate day, LocalDate othersDay) {
+        return ours().timesIn(day).stream()
+                .filter(theirs().timesIn(othersDay)::contains)
+                .anyMatch(time -> column(time).isNothing()
+                        && (RowSample.isDate(time) || ours().column(time).estimate() >= LEAST_KEYS));
     }
 
     /** Whether it keeps the other's times in a column in which a third night had new ones. */
@@ -132,6 +153,9 @@ record SourcePair(Billed own, Billed other, boolean sameSelection) {
 
     /** Whether other filters, such as a date in the SQL, let other rows of the same files through. */
     boolean picksOtherRows() {
+        if (picksOtherIdsUnseen()) {
+            return true;
+        }
         if (sameSelection || !(ours().isFiltered() || theirs().isFiltered())) {
             return false;
         }

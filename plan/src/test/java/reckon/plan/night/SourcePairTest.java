@@ -15,11 +15,11 @@ class SourcePairTest {
     @Test
     void newValuesShowNothingBesideAnOldSampleThatLacksTheIds() {
         Billed tonight = source(100, Map.of("id", hundredFrom(0)), PASSED);
-        assertThat(new SourcePair(tonight, source(0, Map.of(), null), true).likeness())
+        assertThat(new SourcePair(tonight, source(0, Map.of(), null), true, false).likeness())
                 .isEqualTo(Likeness.UNKNOWN);
-        assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(100)), null), true).likeness())
+        assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(100)), null), true, false).likeness())
                 .isEqualTo(Likeness.OTHER);
-        assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(0)), null), true).likeness())
+        assertThat(new SourcePair(tonight, source(0, Map.of("id", hundredFrom(0)), null), true, false).likeness())
                 .isEqualTo(Likeness.SAME_KEYS);
     }
 

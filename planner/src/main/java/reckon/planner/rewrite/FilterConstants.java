@@ -7,6 +7,7 @@ import static reckon.plan.Expr.Comparison.LESS;
 import static reckon.plan.Expr.Comparison.LESS_OR_EQUAL;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,15 @@ public final class FilterConstants {
     /** Those that each column is computed from. */
     private final Map<Column, SortedSet<String>> origins = new HashMap<>();
 
+    /** The sources that each column is computed from. */
+    private final Map<Column, Set<Integer>> sources = new HashMap<>();
+    /** By the sources that their test reads. A test that reads none may choose among the rows of any. */
+    private final Map<Set<Integer>, SortedSet<String>> bySources = new HashMap<>();
+    /** The terms of filters whose source's sample may have only rows that pass them. */
+    private final Set<Expr> seen = new HashSet<>();
+
+    private boolean hidesBounds;
+
     private final SortedSet<String> all = new TreeSet<>();
     private final SortedSet<String> unsampled = new TreeSet<>();
     private final SortedSet<String> lower = new TreeSet<>();
@@ -59,31 +69,43 @@ public final class FilterConstants {
         List<Rel> operators = rewritten.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .toList();
-        for (Rel.Filter filter : sampledFiltersAmong(beforeNumbers(rewritten))) {
-            Predicate<Rel> ofItsSource = rel -> rel instanceof Rel.Scan scan
-                    && filter.operators()
-                            .anyMatch(own ->
-                                    own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
+        List<Rel> before = beforeNumbers(rewritten);
+        List<Rel.Filter> sampled = filtersAmong(operators, FilterConstants::isPlain);
+        for (Rel.Filter filter : filtersAmong(before, FilterConstants::isPlain)) {
             for (Expr term : filter.predicate().conjuncts()) {
-                Set<String> values = in(term);
-                long filtered = sampledFiltersAmong(operators).stream()
-                        .filter(other -> other.operators().anyMatch(ofItsSource)
-                                && in(other.predicate()).containsAll(values))
-                        .count();
-                if (term instanceof Expr.Compare compare
-                        && compare.comparison() == EQUAL
-                        && filtered < operators.stream().filter(ofItsSource).count()) {
-                    term.reads()
-                            .forEach(column -> hidden.computeIfAbsent(column.name(), _ -> new TreeSet<>())
-                                    .addAll(values));
+                if (term instanceof Expr.Compare compare && !isInEveryScan(term, filter, sampled, operators)) {
+                    hidesBounds |= isBound(compare);
+                    if (compare.comparison() == EQUAL) {
+                        term.reads()
+                                .forEach(column -> hidden.computeIfAbsent(column.name(), _ -> new TreeSet<>())
+                                        .addAll(in(term)));
+                    }
                 }
             }
         }
+        List<Rel.Filter> atScans = filtersAmong(operators, _ -> true);
+        filtersAmong(before, _ -> true)
+                .forEach(filter -> filter.predicate().conjuncts().stream()
+                        .filter(term -> isInEveryScan(term, filter, atScans, operators))
+                        .forEach(seen::add));
     }
 
-    private List<Rel.Filter> sampledFiltersAmong(List<Rel> operators) {
+    /** Whether as many of the filters test its source with its constants as there are scans of that source. */
+    private boolean isInEveryScan(Expr term, Rel.Filter filter, List<Rel.Filter> filters, List<Rel> operators) {
+        Predicate<Rel> ofItsSource = rel -> rel instanceof Rel.Scan scan
+                && filter.operators()
+                        .anyMatch(own -> own instanceof Rel.Scan its && areOneSource.test(its.source(), scan.source()));
+        Set<String> values = in(term);
+        return filters.stream()
+                        .filter(other -> other.operators().anyMatch(ofItsSource)
+                                && in(other.predicate()).containsAll(values))
+                        .count()
+                >= operators.stream().filter(ofItsSource).count();
+    }
+
+    private List<Rel.Filter> filtersAmong(List<Rel> operators, Predicate<Expr> isMadeByScan) {
         return operators.stream()
-                .filter(rel -> rel instanceof Rel.Filter && isInSampledScan(rel))
+                .filter(rel -> rel instanceof Rel.Filter && isInSampledScan(rel, isMadeByScan))
                 .map(Rel.Filter.class::cast)
                 .toList();
     }
@@ -127,6 +149,25 @@ public final class FilterConstants {
         return hidden;
     }
 
+    public boolean hidesBounds() {
+        return hidesBounds;
+    }
+
+    /** Whether the samples may have only rows that pass this term of a filter. */
+    public boolean isSeen(Expr term) {
+        return seen.contains(term);
+    }
+
+    /** Those of the tests that read these sources. */
+    public List<String> testing(List<Integer> indexes) {
+        return bySources.entrySet().stream()
+                .filter(test -> test.getKey().isEmpty() || !Collections.disjoint(test.getKey(), indexes))
+                .flatMap(test -> test.getValue().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** The unsampled ones that choose in any other way than as a bound. */
     public List<String> rest() {
         return List.copyOf(rest);
@@ -134,9 +175,9 @@ public final class FilterConstants {
 
     private void visit(Rel rel) {
         switch (rel) {
-            case Rel.Filter filter -> test(filter.predicate(), isInSampledScan(filter));
+            case Rel.Filter filter -> test(filter.predicate(), isInSampledScan(filter, FilterConstants::isPlain));
             case Rel.Join join -> {
-                join.keys().forEach(key -> rest.addAll(in(key.equality())));
+                join.keys().forEach(key -> rest.addAll(inTest(key.equality())));
                 test(join.condition(), false);
             }
             case Rel.Read read -> read.assignments().forEach(this::define);
@@ -153,44 +194,65 @@ public final class FilterConstants {
                 });
             case Rel.Aggregate aggregate -> aggregate.calls().forEach(this::define);
             case Rel.Window window -> window.calls().forEach(call -> define(call.call()));
-            case Rel.Limit limit -> rest.add(limit.count() + " after " + limit.offset());
+            case Rel.Limit limit -> rest.addAll(note(Set.of(), Set.of(limit.count() + " after " + limit.offset())));
             case Rel.Opaque opaque -> {
-                rest.add(opaque.sql());
-                opaque.tables().forEach(table -> table.columns().forEach(column -> rest.addAll(in(column.ref()))));
+                rest.addAll(note(Set.of(), Set.of(opaque.sql())));
+                opaque.tables()
+                        .forEach(table ->
+                                table.columns().forEach(column -> rest.addAll(note(Set.of(), in(column.ref())))));
             }
-            case Rel.Scan _, Rel.Dedup _, Rel.Numbering _ -> {}
+            case Rel.Scan scan -> scan.columns().forEach(column -> sources.put(column, Set.of(scan.source())));
+            case Rel.Dedup _, Rel.Numbering _ -> {}
             case Rel.SieveBits _, Rel.Sieve _, Rel.Receive _, Rel.AssignRange _, Rel.Sample _ -> {}
         }
     }
 
     private void test(Expr predicate, boolean sampled) {
-        (sampled ? all : unsampled).addAll(in(predicate));
         for (Expr term : predicate.conjuncts()) {
+            (sampled ? all : unsampled).addAll(inTest(term));
             SortedSet<String> others = in(term instanceof Expr.Compare compare ? withoutBound(compare) : term);
             rest.addAll(sampled ? List.of() : others);
         }
     }
 
+    private Set<String> inTest(Expr test) {
+        return note(sourcesOf(test), in(test));
+    }
+
+    private Set<String> note(Set<Integer> tested, Set<String> constants) {
+        bySources.computeIfAbsent(tested, _ -> new TreeSet<>()).addAll(constants);
+        return constants;
+    }
+
+    private Set<Integer> sourcesOf(Expr value) {
+        Set<Integer> read = new HashSet<>();
+        value.reads().forEach(column -> read.addAll(sources.getOrDefault(column, Set.of())));
+        return read;
+    }
+
+    private static boolean isBound(Expr.Compare test) {
+        return Set.of(LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL).contains(test.comparison());
+    }
+
     /** Notes the constant side of an inequality as a bound, and returns what else the test has. */
     private Expr withoutBound(Expr.Compare test) {
         boolean less = test.comparison() == LESS || test.comparison() == LESS_OR_EQUAL;
-        boolean greater = test.comparison() == GREATER || test.comparison() == GREATER_OR_EQUAL;
         boolean onTheRight = test.right().reads().isEmpty();
-        if (!(less || greater) || onTheRight == test.left().reads().isEmpty()) {
+        if (!isBound(test) || onTheRight == test.left().reads().isEmpty()) {
             return test;
         }
         (less == onTheRight ? upper : lower).addAll(in(onTheRight ? test.right() : test.left()));
         return onTheRight ? test.left() : test.right();
     }
 
-    private boolean isInSampledScan(Rel rel) {
+    private boolean isInSampledScan(Rel rel, Predicate<Expr> isMadeByScan) {
         return switch (rel) {
             case Rel.Scan scan -> areOneSource.test(scan.source(), scan.source());
-            case Rel.Sieve sieve -> isInSampledScan(sieve.input());
-            case Rel.Project project -> Rels.onlyRenames(project) && isInSampledScan(project.input());
+            case Rel.Sieve sieve -> isInSampledScan(sieve.input(), isMadeByScan);
+            case Rel.Project project -> Rels.onlyRenames(project) && isInSampledScan(project.input(), isMadeByScan);
             case Rel.Filter filter ->
-                filter.predicate().conjuncts().stream().allMatch(FilterConstants::isPlain)
-                        && isInSampledScan(filter.input());
+                filter.predicate().conjuncts().stream().allMatch(isMadeByScan)
+                        && isInSampledScan(filter.input(), isMadeByScan);
             default -> false;
         };
     }
@@ -216,6 +278,9 @@ public final class FilterConstants {
     private void define(Column column, Expr value) {
         SortedSet<String> constants = in(value);
         origins.computeIfAbsent(column, _ -> new TreeSet<>()).addAll(constants);
+        Set<Integer> read = sourcesOf(value);
+        read.addAll(sources.getOrDefault(column, Set.of()));
+        sources.put(column, read);
     }
 
     /** A sum of a CASE chooses rows as a filter does, so its conditions are noted on the way. */
@@ -232,8 +297,10 @@ public final class FilterConstants {
                     && !(operand instanceof Expr.IsNull || operand instanceof Expr.Not(Expr.IsNull _));
             if (chooses && isFilter(value)) {
                 test(operand, false);
+            } else if (chooses) {
+                rest.addAll(inTest(operand));
             } else {
-                (chooses ? rest : constants).addAll(in(operand));
+                constants.addAll(in(operand));
             }
         }
         return constants;
