@@ -2,7 +2,10 @@ package reckon.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -19,12 +22,14 @@ import reckon.protocol.PeerMessage;
 /** Moves blocks between the store and the transport. Only what needs the disk goes by another thread. */
 final class BlockTraffic {
     private static final Logger LOG = LoggerFactory.getLogger(BlockTraffic.class);
+    private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final PageStore store;
     private final Transport transport;
     private final Executor diskThread;
     private final Consumer<String> onLoss;
     private final AtomicInteger waitingForDisk = new AtomicInteger();
+    private final Map<Thread, Long> keepingSinceNanos = new ConcurrentHashMap<>();
 
     /** @param onLoss learns the address of a message that was dropped */
     BlockTraffic(PageStore store, Transport transport, Executor diskThread, Consumer<String> onLoss) {
@@ -72,7 +77,17 @@ final class BlockTraffic {
 
     /** All or, with a {@link ReckonException}, none. */
     List<Page> keep(PeerMessage.Blocks blocks, List<byte[]> payloads) {
-        return keep(blocks, payloads, store::put);
+        keepingSinceNanos.put(Thread.currentThread(), System.nanoTime());
+        try {
+            return keep(blocks, payloads, store::put);
+        } finally {
+            keepingSinceNanos.remove(Thread.currentThread());
+        }
+    }
+
+    /** Whether some message has waited for the disk so long that its sender may seem silent. */
+    boolean isStuck() {
+        return keepingSinceNanos.values().stream().anyMatch(since -> System.nanoTime() - since > STUCK_NANOS);
     }
 
     private static List<Page> keep(

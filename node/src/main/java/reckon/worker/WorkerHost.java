@@ -328,6 +328,11 @@ final class WorkerHost implements WorkerEffects, Receiver {
     }
 
     @Override
+    public boolean isDiskStuck() {
+        return traffic.isStuck();
+    }
+
+    @Override
     public void end(String run) {
         CompletableFuture<Work> work = works.remove(run);
         if (work != null) {

@@ -72,9 +72,9 @@ final class RunContext {
         return millis != null && now() - millis <= peerSilenceMillis();
     }
 
-    /** Tells the leader that the attempt waits for this worker in vain. */
+    /** Tells the leader that the attempt waits for this worker in vain, or for its own disk if that is stuck. */
     void reportUnheard(long attempt, String address) {
-        session.report(new Report.Unheard(name, attempt, address, isMoving(address)));
+        session.report(new Report.Unheard(name, attempt, effects.isDiskStuck() ? self : address, isMoving(address)));
     }
 
     /** Longer than the leader takes to notice a lost worker, so that only a cut between two live ones is reported. */

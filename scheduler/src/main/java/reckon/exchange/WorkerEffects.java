@@ -27,6 +27,11 @@ public interface WorkerEffects {
     /** Puts pages on the disk for good, and answers with {@link WorkerCore#synced}. */
     void sync(String run, long attempt, List<Page> pages);
 
+    /** Whether blocks that have arrived are stuck on their way to the disk, and with them all that their sender says. */
+    default boolean isDiskStuck() {
+        return false;
+    }
+
     /** The run has ended, and none of its jobs is executing. */
     void end(String run);
 }

@@ -63,6 +63,7 @@ public sealed interface Report {
     /**
      * A source that the leader named does not deliver, or a backup does not take the attempt's durable blocks.
      *
+     * @param source the worker itself if its own disk keeps it from hearing
      * @param slow bytes still pass between the two
      */
     record Unheard(String run, long attempt, String source, boolean slow) implements InRun {}

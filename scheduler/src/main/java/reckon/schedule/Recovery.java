@@ -118,7 +118,8 @@ final class Recovery {
             return;
         }
         task.slowLinks += unheard.slow() ? 1 : 0;
-        String note = "worker " + reader.info.id() + " cannot hear worker " + source.info.id();
+        String note = "worker " + reader.info.id()
+                + (source.equals(reader) ? " waits for its disk" : " cannot hear worker " + source.info.id());
         run.note(task + " moves, since " + note);
         run.cancel(attempt, State.LOST, note);
         task.barred.add(reader);

@@ -32,6 +32,7 @@ final class Machine {
     boolean destroyed;
 
     boolean diskFull;
+    boolean diskHangs;
     boolean lacksInput;
 
     Machine(String name, int cores, ClusterModel model) {

@@ -41,6 +41,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     private final Simulation simulation;
     private final WorkerCore core;
+    private boolean diskStuck;
 
     SimulatedWorker(String id, String address, Machine machine, Simulation simulation) {
         super(address, machine, simulation.events);
@@ -62,6 +63,10 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     @Override
     void receive(Message message, List<Content> payloads) {
+        diskStuck |= machine.diskHangs && !payloads.isEmpty();
+        if (diskStuck && message instanceof PeerMessage) {
+            return;
+        }
         if (machine.diskFull && !payloads.isEmpty() && message instanceof PeerMessage.Blocks blocks) {
             core.couldNotStore(blocks, new ReckonException(Kind.DISK_FULL, NO_SPACE), events.millis());
             return;
@@ -69,6 +74,11 @@ final class SimulatedWorker extends Node implements WorkerEffects {
         List<Page> pages = new ArrayList<>(payloads.size());
         payloads.forEach(content -> pages.add(store.put(content)));
         core.receive(message, pages, events.millis());
+    }
+
+    @Override
+    public boolean isDiskStuck() {
+        return diskStuck;
     }
 
     void arriving(String from) {

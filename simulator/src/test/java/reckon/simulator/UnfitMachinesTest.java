@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Edge.Mode;
+import reckon.plan.Lists;
 import reckon.plan.StagePlan;
 
 /** While a sound worker, disk, copy or link is left, the run uses it. */
@@ -61,6 +62,21 @@ class UnfitMachinesTest {
                 .forEach(machine -> night.faults.slowDown(night.machine(machine), 1e9, Faults.FOR_GOOD));
         night.simulation.submit(night.plan, true);
         assertThat(night.simulation.finish(3_600)).isTrue();
+    }
+
+    /** The first stage runs on the sound machine, so the other has no output that anybody could miss. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void aMachineWhoseDiskHangsGetsNoOtherExcluded(int workers) {
+        var plan = new PlanBuilder();
+        int stage = plan.stage(1, 3);
+        for (int hop = 0; hop < 3; hop++) {
+            stage = plan.stage(24, 3, plan.hash(stage, 24, 10_000_000));
+        }
+        Scenario night = new Scenario(ClusterModel.of(2, workers, 1), plan.build(), 1);
+        night.machine(1).diskHangs = true;
+        assertThat(ExclusionTest.excluded(night)).isSubsetOf(Lists.map(night.machine(1).workers, each -> each.address));
+        assertThat(night.run.failures).isEmpty();
     }
 
     @Test

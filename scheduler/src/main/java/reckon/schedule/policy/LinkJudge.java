@@ -20,6 +20,7 @@ public final class LinkJudge {
     public record End(String address, String machine, int exclusions) {}
 
     /**
+     * @param source the reader itself if its disk does not take what arrives
      * @param assignedMillis when the reader was given its attempt
      * @param times how often that attempt has said so, with this time
      */
@@ -49,6 +50,9 @@ public final class LinkJudge {
         int ends = Math.min(name(readers, reader, now), name(sources, source, now));
         if (ends > MOST_ENDS_OF_CUTS && complaint.times() < COMPLAINTS_WHEN_SLOW) {
             return Verdict.WAIT;
+        }
+        if (reader.equals(source)) {
+            return Verdict.EXCLUDE_READER;
         }
         remember(reader, source);
         // A worker whose links are still bad after its exclusion must not get a sound one excluded.
