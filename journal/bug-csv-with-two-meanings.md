@@ -31,6 +31,7 @@ In each row the bytes are the same and both meanings are ordinary, so a refusal 
 |---|---|---|
 | `Acme,Kiel` above `Beta,Ulm` | Two records | A header, as `Name,City` is. Every file of texts with a header has this form |
 | `Acme,Kiel`, a blank line, `Depot,Manager` | A second table | A customer called Depot |
+| `A1,Kiel`, `A2,Ulm`, a blank line, `Other,Bonn`, `A3,Ulm` | A second table about the same codes, as `Shipment,Hub` would head one | A record without a code. This one is refused, since few tables have a blank line just there |
 | `a`, a tab, `1.250`, and no other number or date | Kilograms from a scale | Euros from a German sheet |
 | `,,6` between records, below 1, 2 and 3 | A subtotal | A record without its texts. A night has thousands of those, and small counts often add up |
 | `Delta,,6` at the end, below 1, 2 and 3 | A total in a language that we lack | A customer. This one is refused, since a file has only one end |

@@ -21,7 +21,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +36,13 @@ import reckon.columns.Batches;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
 import reckon.plan.night.InputRecord;
+import reckon.plan.night.Spellings;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -210,14 +214,21 @@ class KnownInputIssuesTest {
     }
 
     private int scan(Source source) {
+        return scan(source, (_, count) -> count);
+    }
+
+    /** @param result of the finished scan and its count of rows */
+    private <T> T scan(Source source, BiFunction<Scanner, Integer, T> result) {
         List<Split> splits = IntStream.range(0, source.files().size())
                 .mapToObj(file -> new Split(file, 0, 1))
                 .toList();
         try (var duck = reckon.duck.Database.open(
                         Databases.Settings.reading(Scanner.readableFolders(root.toString())));
                 Scanner rows = Scanner.open(root.toString(), source, splits, columns(source), List.of(), duck, true)) {
-            return Batches.collect(rows, Lists.map(columns(source), Column::type))
-                    .rows();
+            return result.apply(
+                    rows,
+                    Batches.collect(rows, Lists.map(columns(source), Column::type))
+                            .rows());
         }
     }
 
@@ -279,6 +290,48 @@ class KnownInputIssuesTest {
             ExpectedToFail.because(
                     "it has the form of a second header",
                     () -> assertThat(failure).isNull());
+        }
+    }
+
+    @Test
+    void aJoinByAFoldersDayDoesNotMeetTheStoredDate() throws IOException {
+        write("day=04/a.csv", "id,day/1,20270104/");
+        Source source = checked("FROM read_csv('*/a.csv') JOIN range(1, 8) week(day) USING (day)");
+        ExpectedToFail.because(
+                "only a comparison with a constant shows that the folder's value is meant",
+                () -> assertThatThrownBy(() -> scan(source)).hasMessageContaining("its folder gives"));
+    }
+
+    @Test
+    void anOddSpellingAmongVeryManyFractionsCanBeGroupedBy() throws IOException {
+        for (int depot = 10; depot < 50; depot++) {
+            write(depot + ".csv", "id,price/" + depot + ",19.99/");
+        }
+        write(
+                "11.csv",
+                IntStream.range(1, 600)
+                        .mapToObj(euros -> "11," + euros + ".33/11," + euros + ".44/")
+                        .collect(Collectors.joining("", "id,price/11,12.5/", "")));
+        Source source = checked("SELECT DISTINCT price FROM read_csv('*.csv')");
+        Spellings met = scan(source, (rows, _) -> rows.spellings());
+        assertThat(met.odd()).containsOnlyKeys("12.5");
+        ExpectedToFail.because(
+                "scans report only so many spellings",
+                () -> assertThatCode(() -> Spellings.requireOneEach(List.of(met)))
+                        .doesNotThrowAnyException());
+    }
+
+    /** The first source of a query, as admission leaves it. */
+    private Source checked(String query) {
+        try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
+            Pipeline pipeline = Binder.bind(
+                    "a.sql",
+                    "CREATE TABLE t AS " + query,
+                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
+                    catalog::pin);
+            return catalog.check(pipeline, pipeline.sources(), files(), _ -> true)
+                    .sources()
+                    .getFirst();
         }
     }
 }
