@@ -51,7 +51,7 @@ final class RestartRule {
         if (joined.size() >= majority && !lacksMajority(joined, former)) {
             return new Decision.Wait();
         }
-        if (reports.size() < (forced ? majority : members.size())) {
+        if (reports.size() < (forced ? majority : members.size()) || lacksOneThatWasThere(self, members, reports)) {
             return new Decision.Blocked(unreachable(members, reports));
         }
         List<Report> ledgers =
@@ -77,6 +77,18 @@ final class RestartRule {
             }
         }
         return joined.contains(self) ? new Decision.Join() : new Decision.Wait();
+    }
+
+    /** One that has stalled since a recovery was forced may have the highest log, and nothing has cut it off. */
+    private static boolean lacksOneThatWasThere(Member self, List<Member> members, List<Report> reports) {
+        List<String> absentees = reports.stream()
+                .filter(one -> one.member().equals(self))
+                .flatMap(one -> one.absentees().stream())
+                .toList();
+        return members.stream()
+                .filter(member -> !absentees.contains(member.id()))
+                .anyMatch(
+                        member -> reports.stream().noneMatch(one -> one.member().equals(member)));
     }
 
     /**

@@ -85,6 +85,23 @@ class RestartRuleTest {
         assertThat(RestartRule.decide(own.member(), heard, false)).isInstanceOf(Decision.Join.class);
     }
 
+    /** The one with the log answered when the recovery was forced, and has stalled since. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveryGoesOnOnlyWithoutThoseWhoWereAbsentFromIt(boolean halfFilled) {
+        List<Member> members = members(3);
+        Report other = halfFilled
+                ? report(members.get(1), true, 511, "id", members)
+                : report(members.get(1), false, -1, "", members);
+        Report own = report(members.get(2), false, -1, "", members);
+        assertThat(RestartRule.decide(own.member(), List.of(own, other), true))
+                .isInstanceOfSatisfying(
+                        Decision.Blocked.class, it -> assertThat(it.reason()).contains("without c0"));
+
+        Report told = new Report(own.member(), false, true, -1, -1, List.of(), members, List.of(), List.of("c0"));
+        assertThat(RestartRule.decide(own.member(), List.of(told, other), true)).isInstanceOf(Decision.Join.class);
+    }
+
     @Test
     void emptyFoldersDoNotFoundALedger() {
         List<Member> members = members(3);
