@@ -70,8 +70,10 @@ public final class Disputes {
                         .max()
                         .orElseThrow();
                 earlier.copies().forEach((machine, copy) -> {
-                    if (isHidden(path, surveys.get(machine)) && copy.modifiedMillis() > newest && !copy.isLike(first)) {
-                        copies.put(machine, copy);
+                    if (isHidden(path, surveys.get(machine))
+                            && copies.putIfAbsent(machine, copy) == null
+                            && copy.modifiedMillis() > newest
+                            && !copy.isLike(first)) {
                         outdated.put(path, machine);
                     }
                 });

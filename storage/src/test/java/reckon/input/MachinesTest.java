@@ -161,6 +161,19 @@ class MachinesTest extends InputFixture {
         assertThat(admit().files()).hasSize(2);
     }
 
+    @Test
+    void aStaleCopyIsStillKnownWhenItsMachineReturns() throws Exception {
+        Files.setLastModifiedTime(input.copy("SELECT 3 AS a", "m3/x.parquet"), FileTime.fromMillis(1_000));
+        input.copy("SELECT 2 AS a", "m3/y.parquet");
+        assertFails(DATA, this::admit, "x.parquet", "differ");
+        third.dead = true;
+        assertThat(admit().files()).hasSize(2);
+        third.dead = false;
+        first.dead = true;
+        second.dead = true;
+        assertFails(DATA, this::admit, "x.parquet", "had another, later copy");
+    }
+
     private Source admit() {
         try (Catalog catalog = catalog(2)) {
             return catalog.pin(ALL);
