@@ -11,6 +11,9 @@
 - **Cost.** Where two of its values touch, such a template is filled three times instead of twice. One with a random value now costs what one with a column does: 200,000 letters of
   60 placeholders take 17 s instead of 9. With 20 placeholders for the number and 20 for `uuid()`, the check ran out of 99 MiB. An output with the plain number spares all of that.
 
+The first version hid every value that is no constant, and with it the placeholders of a body that is put into a layout. An independent tester (a model) found that `{no}{check}` in such a body was refused.
+A value that has placeholders is now kept, and one that is empty parts no number from its check digits.
+
 A constant in place of the random value lost on paper: a digit would refuse `'-' || uuid()`, and a letter would pass `uuid()` itself.
 
 The same tester found that a collation inside a struct is followed, where DuckDB 1.5.1 ignores it. That is in the manual's differences and in `SqlLimitsTest`.

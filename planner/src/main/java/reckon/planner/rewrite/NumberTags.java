@@ -22,6 +22,8 @@ final class NumberTags {
     static final Expr OWN_SEAM = character(2);
     /** Stands for a value that may be any digits. */
     static final Expr UNKNOWN = character(3);
+    /** Stands for a value that is empty in this row. */
+    static final Expr BLANK = character(4);
 
     private static final String HOLE = "\0";
     private static final String DIGITS = "split_part(split_part(tag, ':', -1), ' ', 1)";
@@ -68,10 +70,11 @@ final class NumberTags {
 
     /** In a filled template, a number loses its width before constant zeros, and ends at a value that is made from it. */
     static Expr markedAtSeams(Expr seamed, Expr tags) {
-        String zeros = "'\\x01+0[0\\x01]*([^\\d\\x01-\\x03]|$)'";
-        String text = "replace(regexp_replace(" + HOLE + ", " + zeros + ", chr(4) || '\\1', 'g'), chr(1), '')";
+        String zeros = "'(\\d)\\x01+0[0\\x01]*([^\\d\\x01-\\x04]|$)'";
+        String text = "translate(regexp_replace(" + HOLE + ", " + zeros
+                + ", '\\1' || chr(5) || '\\2', 'g'), chr(1) || chr(4), '')";
         String each = ("lambda tag: CASE WHEN contains(given.text, %1$s || chr(2)) THEN replace(tag, ' ', ' %2$s')"
-                        + " WHEN contains(given.text, %1$s || chr(4)) THEN replace(tag, '%3$s', '') ELSE tag END")
+                        + " WHEN contains(given.text, %1$s || chr(5)) THEN replace(tag, '%3$s', '') ELSE tag END")
                 .formatted(DIGITS, CHECK_DIGITS, FIXED_WIDTH);
         return sql(
                 let("'text': " + text, joined("list_transform(given.tags, " + each + ")")), Type.VARCHAR, seamed, tags);

@@ -177,8 +177,11 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
                 .count();
         if (ownParts > 1 || values.stream().anyMatch(ShownNumbers::mayAddZeros)) {
             // A letter whose values all stand apart is spared another filling.
-            Expr touch = NumberForms.matches(template, "(\\d|%1$s)(%1$s)".formatted(String.join("|", placeholders)));
-            Expr text = new Expr.Case(List.of(touch), List.of(seamed(filled)), Spelling.literal(""));
+            String any = String.join("|", placeholders);
+            Expr mayTouch = Expr.or(List.of(
+                    NumberForms.matches(template, "(\\d|%1$s)(%1$s)".formatted(any)),
+                    NumberForms.matches(new Expr.Call("concat", values, Type.VARCHAR, false), any)));
+            Expr text = new Expr.Case(List.of(mayTouch), List.of(seamed(filled, any)), Spelling.literal(""));
             tags = NumberTags.markedAtSeams(text, tags);
         }
         return List.of(shown.narrowed(NumberTags.notJoined(template, filled, tags)));
@@ -190,19 +193,27 @@ record ShownNumbers(Column tag, List<Place> showing, Set<Column> computed) {
                 || NumberForms.text(value).filter(text -> text.startsWith("0")).isPresent();
     }
 
-    /** The filled text with a seam before each value. A value that is no constant cannot be taken for zeros or a number. */
-    private Expr seamed(Expr text) {
+    /**
+     * The filled text with a seam before each value. A value that is no constant is hidden, so that it cannot be taken for
+     * zeros or a number, unless it brings placeholders of its own.
+     */
+    private Expr seamed(Expr text, String anyPlaceholder) {
         if (!NumberForms.fillsPlaceholder(text)) {
             return text;
         }
         List<Expr> arguments = text.operands();
         Expr value = arguments.getLast();
         Expr seam = isMadeFromThem(value) ? NumberTags.OWN_SEAM : NumberTags.SEAM;
-        Expr kept = value instanceof Expr.Literal || !in(value).isEmpty() ? value : NumberTags.UNKNOWN;
+        Expr kept = value instanceof Expr.Literal || !in(value).isEmpty()
+                ? value
+                : new Expr.Case(
+                        List.of(NumberForms.matches(value, anyPlaceholder), NumberForms.matches(value, "^$")),
+                        List.of(value, NumberTags.BLANK),
+                        NumberTags.UNKNOWN);
         return Expr.call(
                 "replace",
                 Type.VARCHAR,
-                seamed(arguments.getFirst()),
+                seamed(arguments.getFirst(), anyPlaceholder),
                 arguments.get(1),
                 Expr.call("concat", Type.VARCHAR, seam, kept));
     }
