@@ -23,4 +23,7 @@
 
 **Fix.** Scans report the spellings that they meet (`Spellings`), and the commit fails only if a number has two. `reckon reference` compares them too. The case is `csv-spellings-beyond-the-sample`.
 
+**What went wrong.** An independent tester (a model) joined `1.10` with a table of the texts `1.1` and `1.10`, which no scan reports, and was billed twice. An odd spelling now passes only in a column
+that is matched with nothing but itself: not joined, compared, united or passed through a formula. No release had that bug.
+
 **Cost.** A task reports up to 1,000 usual and 1,000 odd spellings. Beyond that an odd one still fails the run, and does so at its end. A column with so many values is seldom watched, since its sample shows amounts.

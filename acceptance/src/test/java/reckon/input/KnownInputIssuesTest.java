@@ -321,6 +321,20 @@ class KnownInputIssuesTest {
                         .doesNotThrowAnyException());
     }
 
+    @Test
+    void aPriceWithFewerDecimalsThanTheSamplesCanBeJoinedBy() throws IOException {
+        for (int depot = 10; depot < 50; depot++) {
+            write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");
+        }
+        Source source = checked("FROM read_csv('*.csv') JOIN (VALUES (12.5), (19.99)) list(price) USING (price)");
+        Throwable failure = catchThrowable(() -> scan(source));
+        assertThat(Optional.ofNullable(failure).stream())
+                .allMatch(refusal -> refusal.toString().contains("other decimals"));
+        ExpectedToFail.because(
+                "no scan sees how the other side spells it",
+                () -> assertThat(failure).isNull());
+    }
+
     /** The first source of a query, as admission leaves it. */
     private Source checked(String query) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -152,7 +153,8 @@ public final class Catalog implements AutoCloseable {
     private Pipeline withMeantKeys(Pipeline pipeline) {
         List<Source> sources = new ArrayList<>();
         for (Source source : pipeline.sources()) {
-            SortedSet<String> keys = MeantKeys.of(pipeline, examples.getOrDefault(source.spec(), List.of()));
+            SortedSet<String> keys =
+                    MeantKeys.of(pipeline, sources.size(), examples.getOrDefault(source.spec(), List.of()));
             sources.add(keys.isEmpty() ? source : Pins.withMeantKeys(source, keys));
             if (!keys.isEmpty()) {
                 pinned.put(source.spec(), Pins.withMeantKeys(pin(source.spec()), keys));
@@ -166,27 +168,32 @@ public final class Catalog implements AutoCloseable {
             return pipeline;
         }
         Map<SourceSpec, Map<String, List<String>>> watched = new HashMap<>();
-        IdentityHashMap<TextOrders.Reason, Runnable> ifMet = new IdentityHashMap<>();
-        new TextOrders((source, column) -> {
-                    SourceSpec spec = pipeline.sources().get(source).spec();
-                    return Optional.ofNullable(csv.get(spec))
-                            .map(files -> files.openColumns().get(column))
-                            .map(fractions -> {
-                                var reason = new TextOrders.Reason(
-                                        column,
-                                        fractions.isEmpty() ? TextOrders.Doubt.NUMBERS : TextOrders.Doubt.CODES);
-                                ifMet.put(
-                                        reason,
-                                        () -> watched.computeIfAbsent(spec, _ -> new HashMap<>())
-                                                .put(Layout.keyOf(column), fractions));
-                                return reason;
-                            });
-                })
-                .walk(
-                        pipeline,
-                        (reason, _) -> Objects.requireNonNull(ifMet.get(reason)).run());
-        watched.forEach((spec, columns) ->
-                pinned.put(spec, Pins.with(pin(spec), layout -> CsvSource.watching(layout, columns))));
+        record Open(SourceSpec spec, String key, List<String> fractions) {}
+        IdentityHashMap<TextOrders.Reason, Open> open = new IdentityHashMap<>();
+        TextOrders uses = new TextOrders((source, column) -> {
+            SourceSpec spec = pipeline.sources().get(source).spec();
+            return Optional.ofNullable(csv.get(spec))
+                    .map(files -> files.openColumns().get(column))
+                    .map(fractions -> {
+                        var reason = new TextOrders.Reason(
+                                column, fractions.isEmpty() ? TextOrders.Doubt.NUMBERS : TextOrders.Doubt.CODES);
+                        open.put(reason, new Open(spec, Layout.keyOf(column), fractions));
+                        return reason;
+                    });
+        });
+        uses.walk(pipeline, (reason, _) -> {
+            Open column = Objects.requireNonNull(open.get(reason));
+            watched.computeIfAbsent(column.spec(), _ -> new HashMap<>()).put(column.key(), column.fractions());
+        });
+        watched.forEach((spec, columns) -> {
+            Set<String> onlyGrouped = new HashSet<>(columns.keySet());
+            open.forEach((reason, column) -> {
+                if (column.spec().equals(spec) && uses.meetsOtherValues(reason)) {
+                    onlyGrouped.remove(column.key());
+                }
+            });
+            pinned.put(spec, Pins.with(pin(spec), layout -> CsvSource.watching(layout, columns, onlyGrouped)));
+        });
         return new Pipeline(
                 Lists.map(
                         pipeline.sources(), source -> watched.containsKey(source.spec()) ? pin(source.spec()) : source),

@@ -70,7 +70,7 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
             }));
         }
         if (type.isFloatingPoint()) {
-            return Optional.of(key).filter(NUMBER).map(_ -> ofFloats(name, key));
+            return Optional.of(key).filter(NUMBER).map(_ -> ofFloats(name, key, mayBePart));
         }
         if (type.kind() != Type.Kind.DATE
                 && type.scale() == 0
@@ -101,12 +101,15 @@ record KeyedColumn(String name, String key, BiPredicate<Vector, Integer> agrees)
     }
 
     /** A NaN is a gap, as pandas may write one. A DOUBLE may have been widened from a FLOAT. */
-    private static KeyedColumn ofFloats(String name, String key) {
+    private static KeyedColumn ofFloats(String name, String key, boolean mayBePart) {
         double value = Double.parseDouble(key);
         double single = Float.parseFloat(key);
         return new KeyedColumn(name, key, (values, row) -> {
             double stored = Double.longBitsToDouble(lowOf(values, row).orElseThrow());
-            return Double.isNaN(stored) || stored == value || stored == single;
+            return Double.isNaN(stored)
+                    || stored == value
+                    || stored == single
+                    || (mayBePart && isPartOfDate(name, key, Long.toString((long) stored)));
         });
     }
 

@@ -1,6 +1,8 @@
 package reckon.input;
 
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +56,8 @@ final class TextOrders {
 
     private BiConsumer<Reason, String> met = (_, _) -> {};
 
+    private final Set<Reason> mingled = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** @param reasons by a source's index and a column's name, why it is text though it holds numbers */
     TextOrders(BiFunction<Integer, String, Optional<Reason>> reasons) {
         this.reasons = reasons;
@@ -75,6 +79,7 @@ final class TextOrders {
             byStep.put(step.name(), held);
             for (Rel rel : step.body().operators().toList().reversed()) {
                 follow(rel);
+                besideOthers(rel).flatMap(this::reasonsOf).forEach(mingled::add);
                 refuse(
                         ordered(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt != Doubt.CODES),
                         step,
@@ -93,6 +98,31 @@ final class TextOrders {
                         "take two codes for one number");
             }
         }
+    }
+
+    /** After a walk, whether that column's values may meet others than its own. */
+    boolean meetsOtherValues(Reason reason) {
+        return mingled.contains(reason);
+    }
+
+    /** The values that are compared with others, or put in one column with them. */
+    private Stream<? extends Expr> besideOthers(Rel rel) {
+        Stream<? extends Expr> own = switch (rel) {
+            case Rel.Join join ->
+                join.keys().stream()
+                        .flatMap(key -> Stream.of(key.left().ref(), key.right().ref()));
+            case Rel.Union union ->
+                union.branches().stream()
+                        .flatMap(branch -> branch.columns().stream())
+                        .map(Column::ref);
+            case Rel.Project project ->
+                project.assignments().stream().map(Assignment::value).filter(value -> !(value instanceof Expr.Ref));
+            case Rel.Unnest unnest -> unnest.lists().stream().map(Assignment::value);
+            case Rel.Opaque opaque -> heldBy(opaque).map(Column::ref);
+            default -> Stream.empty();
+        };
+        return Stream.concat(
+                own, formulas(rel).filter(TextOrders::testsEquality).flatMap(test -> test.operands().stream()));
     }
 
     private void refuse(Stream<Reason> reasons, Pipeline.Step step, String what) {

@@ -169,6 +169,7 @@ class FoldersTest extends InputFixture {
             quoteCharacter = '"',
             value = {
                 "day~04~20270104~20270405",
+                "day~04~20270104::DOUBLE~20270405::DOUBLE",
                 "Day~04~'2027-01-04 late'~'2027-04-05 late'",
                 "day~04~'04.01.2027 late'~'05.04.2027 late'",
                 "month~01~202701~202702",
@@ -183,10 +184,19 @@ class FoldersTest extends InputFixture {
     @Test
     void aWholeDateIsRefusedWhereItsFoldersDayIsMeant() throws Exception {
         input.copy("SELECT 1 AS id, 20270104 AS day", "day=04/a.parquet");
-        for (String condition : List.of("day = 20270104", "day > 0 AND id = 1", "day % 100 = 4")) {
+        for (String condition : List.of(
+                "day = 20270104",
+                "day > 0 AND id = 1",
+                "day % 100 = 4",
+                "id IN (SELECT id FROM (SELECT id, day % 100 AS day FROM v) WHERE day <= 15)")) {
             assertThat(input.scan(checked(condition))).hasSize(1);
         }
-        for (String condition : List.of("day = 4", "day::BIGINT IN (4, 5)", "day BETWEEN 1 AND 15", "day = '04'")) {
+        for (String condition : List.of(
+                "day = 4",
+                "day::BIGINT IN (4, 5)",
+                "day BETWEEN 1 AND 15",
+                "day = '04'",
+                "id IN (SELECT id FROM (SELECT id, day AS d FROM v) WHERE d = 4)")) {
             Source source = checked(condition);
             assertFails(DATA, () -> input.scan(source), "its folder gives");
         }

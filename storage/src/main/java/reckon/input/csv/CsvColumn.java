@@ -12,6 +12,7 @@ import reckon.plan.Type;
  * @param declared whether the pipeline gave its type
  * @param neverNull whether an empty field is an empty text, as force_not_null asks
  * @param watched if its values are to be held against the sample's, the fractions among those; see {@link Unsampled}
+ * @param onlyGrouped whether watched values are matched only with each other, so that scans see every spelling that counts
  */
 public record CsvColumn(
         String name,
@@ -19,9 +20,10 @@ public record CsvColumn(
         boolean declared,
         boolean neverNull,
         Spelling spelling,
-        @Nullable List<String> watched) {
+        @Nullable List<String> watched,
+        @Nullable Boolean onlyGrouped) {
     CsvColumn(String name, @Nullable Type type, boolean declared, boolean neverNull, Spelling spelling) {
-        this(name, type, declared, neverNull, spelling, null);
+        this(name, type, declared, neverNull, spelling, null, null);
     }
 
     CsvColumn with(@Nullable Type otherType, Spelling otherSpelling) {

@@ -214,7 +214,7 @@ public final class CsvSource {
     }
 
     /** @param watched by a column's key, as for {@link CsvColumn} */
-    public static Layout watching(Layout settled, Map<String, List<String>> watched) {
+    public static Layout watching(Layout settled, Map<String, List<String>> watched, Set<String> onlyGrouped) {
         CsvDialect dialect = Objects.requireNonNull(settled.csv());
         return new Layout(
                 settled.fields(),
@@ -227,7 +227,8 @@ public final class CsvSource {
                                 column.declared(),
                                 column.neverNull(),
                                 column.spelling(),
-                                watched.get(Layout.keyOf(column.name()))))));
+                                watched.get(Layout.keyOf(column.name())),
+                                onlyGrouped.contains(Layout.keyOf(column.name()))))));
     }
 
     /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */

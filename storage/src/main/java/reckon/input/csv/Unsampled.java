@@ -63,7 +63,7 @@ public final class Unsampled {
                         BadRecord.shown(text) + " stands in the column " + Sql.identifier(column.name())
                                 + (isText
                                         ? ", which had no value in the sample and so is text. The pipeline orders it, and as text 9 is more than 10"
-                                        : ", which was detected as numbers, and the sample has this number with other decimals. The pipeline could take two codes such as 1.1 and 1.10 for one")
+                                        : ", which was detected as numbers, but with other decimals than the sample's values have. The pipeline could take two codes such as 1.1 and 1.10 for one")
                                 + ". Declare its type with the option types, as VARCHAR if text is meant"));
             }
         }
@@ -74,7 +74,7 @@ public final class Unsampled {
         return new Spellings(usual, odd, whole);
     }
 
-    /** Whether the sample spells it otherwise. If not, its spelling is noted, since another scan may meet another. */
+    /** Whether the sample, or a value that no scan sees, may spell it otherwise. If not, its spelling is noted, since another scan may meet another. */
     private boolean isRespelt(String text) {
         String number = text.replace(column.spelling().point(), '.');
         String significant = TypeDetection.significantPart(number, '.');
@@ -86,6 +86,9 @@ public final class Unsampled {
             return true;
         }
         boolean isUsual = sampled != null || decimalsOf(number) == Math.max(leastDecimals, decimalsOf(significant));
+        if (!isUsual && !Boolean.TRUE.equals(column.onlyGrouped())) {
+            return true;
+        }
         SortedMap<String, String> met = isUsual ? usual : odd;
         if (met.size() < Spellings.MOST) {
             met.computeIfAbsent(number, _ -> BadRecord.shown(text) + " in the column " + Sql.identifier(column.name()));

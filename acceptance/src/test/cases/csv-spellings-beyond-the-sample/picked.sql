@@ -1,0 +1,1 @@
+CREATE TABLE t AS SELECT count(*) FROM 'a.csv.gz' WHERE price = '12.50';
