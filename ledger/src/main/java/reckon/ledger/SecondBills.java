@@ -134,7 +134,7 @@ final class SecondBills {
     private Optional<Twin> twinIn(Rival rival) {
         Run standing = published.standingFor(rival.run);
         boolean replaced = !standing.id().equals(rival.run.id());
-        boolean undone = replaced && (leavesOutItsBills() || isAnotherNight(standing, rival));
+        boolean undone = replaced && (leavesOutItsBills() || isUndoneBy(standing, rival));
         // A replacement that is not visible yet may still be made void. A run that leaves it out has waited for it.
         if (isLeftOut(rival.run) || (undone && (leavesOutItsBills() || standing.state() == Run.State.PUBLISHED))) {
             return Optional.empty();
@@ -187,7 +187,7 @@ final class SecondBills {
     private Optional<Sign> signUnderOtherValues(Rival rival, Resemblance rows) {
         if (!rows.outweighsVariables()) {
             return rows.repeatedFile(rival.run.key())
-                    .filter(_ -> night.filtersAs(rival.night)
+                    .filter(_ -> !night.filtersOtherwiseThan(rival.night)
                             && !isDue(rival, precedents(rival, _ -> true), SecondBills::shareAFile))
                     .map(_ -> Sign.SAME_FILE)
                     .or(() -> signOfStaleEvents(rival, rows));
@@ -295,13 +295,21 @@ final class SecondBills {
                         .anyMatch(rows -> rows.likeness() == Likeness.SAME);
     }
 
-    /** A run that was given the wrong day or folder, and was replaced for that, has billed nothing that stands. */
-    private boolean isAnotherNight(Run replacement, Rival replaced) {
-        return replacement.profile().night() != null
-                && (nightOf(replacement, published).isForOtherValuesThan(replaced.night)
-                        || Resemblance.of(nightOf(replacement, published), replaced.night)
-                                .filter(rows -> rows.likeness().compareTo(Likeness.OTHER) >= 0)
-                                .isPresent());
+    /**
+     * A run that was given the wrong day, folder or file, and was replaced for that, has billed nothing of it that stands. A
+     * correction may also just bear a later date.
+     */
+    private boolean isUndoneBy(Run replacement, Rival replaced) {
+        if (replacement.profile().night() == null) {
+            return false;
+        }
+        Night standing = nightOf(replacement, published);
+        return (standing.isForOtherValuesThan(replaced.night)
+                        && Resemblance.of(night, standing).filter(Resemblance::areEventsOfItsDay).isEmpty())
+                || Resemblance.of(standing, replaced.night)
+                        .filter(rows -> rows.likeness().compareTo(Likeness.OTHER) >= 0)
+                        .isPresent()
+                || night.hasOnlyRowsTakenOut(replaced.night, standing);
     }
 
     /** The rival, and the runs that were given --again and resemble it in this way. */

@@ -29,11 +29,14 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
         OTHER_LABEL,
         STALE_EVENTS,
         SAME_EVENTS,
-        DOUBT;
+        DOUBT
+    }
 
-        boolean isCertain() {
-            return compareTo(RELABELLED) <= 0;
-        }
+    /** Whether the run surely has rows of the twin, whether or not they may be due again. */
+    boolean isCertain() {
+        return sign.compareTo(Sign.RELABELLED) <= 0
+                || sign == Sign.SAME_FILE
+                || (sign == Sign.OTHER_LABEL && rows.likeness() == Likeness.SAME && rows.isCertain());
     }
 
     static String waysOn(String key) {
@@ -70,6 +73,7 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
             case SAME_FILE ->
                 "Part of this night is already billed: %s for %s, with the same content. Remove that file, or wait for the new one."
                                 .formatted(twin, rows.repeatedFile(run.key()).orElseThrow())
+                        + (standing.equals(run.key()) ? "" : " If the correction took that file out, keep it and give --again.")
                         + waysOn(standing) + " If that file is billed every night, "
                         + (unlike(night).isEmpty() ? NAME_THE_NIGHT : "give --again this once.");
             case RELABELLED ->

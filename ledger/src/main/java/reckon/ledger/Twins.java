@@ -67,7 +67,7 @@ final class Twins {
         if (night.mayOverlap()) {
             // Whoever must insist on a loss has not thereby asked for a second bill.
             return loss.flatMap(_ -> new SecondBills(run, series, published).twin())
-                    .filter(twin -> twin.sign().isCertain() && !wasBilledTwiceBefore(run, twin, published))
+                    .filter(twin -> twin.isCertain() && !wasBilledTwiceBefore(run, twin, published))
                     .map(twin -> billed(twin.explainToInsisting()));
         }
         List<Run> committed =

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import reckon.plan.Json;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
@@ -17,11 +18,13 @@ import reckon.plan.night.Billed;
 import reckon.plan.night.Night;
 import reckon.plan.night.RowSample;
 import reckon.plan.night.Sketch;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Histories that take an earlier release or a fault to make. */
 class SecondBillsTest {
     private static final String MONDAY = "2027-01-04";
     private static final String TUESDAY = "2027-01-05";
+    private static final String NO_CONSTANTS = Night.hashOf(List.of());
 
     @Test
     void aNightOfAnEarlierReleaseIsKnownUnderAnotherSpellingOfItsDay() {
@@ -54,6 +57,34 @@ class SecondBillsTest {
         assertThat(refusal(tuesday, mistake, monday.in(Run.State.COMMITTED, monday.result())))
                 .hasValueSatisfying(error -> assertThat(error).contains("not visible yet"));
         assertThat(refusal(tuesday, mistake, monday)).isEmpty();
+    }
+
+    @Test
+    void aFileOfANightWithoutFiltersIsKnownUnderAnotherDate() {
+        Run old = run("old", null, night(MONDAY, "*.csv", "fields", 0, 0));
+        Night stale = filtered(night(TUESDAY, "*.csv", "fields", 90, 90), NO_CONSTANTS, NO_CONSTANTS)
+                .repeating(List.of(new Night.RepeatedFile("old", 0, "north.csv")));
+        assertThat(refusal(run("new", null, stale), old))
+                .hasValueSatisfying(error -> assertThat(error).contains("north.csv"));
+    }
+
+    @Test
+    void aNightWithoutBoundsIsKnownUnderALaterEndButNotUnderAWindow() {
+        Night monday = with(night(MONDAY, "*.csv", "fields", 0, 0), Map.of("all", "a", "unsampled", "a"));
+        Night tuesday = night(TUESDAY, "*.csv", "fields", 0, 0);
+        assertThat(refusal(run("new", null, filtered(tuesday, NO_CONSTANTS, "end")), run("old", null, monday)))
+                .hasValueSatisfying(error -> assertThat(error).contains("--replaces 'old'"));
+        assertThat(refusal(run("new", null, filtered(tuesday, "start", "end")), run("old", null, monday)))
+                .isEmpty();
+    }
+
+    private static Night filtered(Night night, String lower, String upper) {
+        Night.Bounds bounds = new Night.Bounds(lower, upper, NO_CONSTANTS, NO_CONSTANTS, Night.hashOf(Map.of()));
+        return with(night, Map.of("all", upper, "unsampled", upper, "bounds", bounds));
+    }
+
+    private static Night with(Night night, Map<String, Object> filters) {
+        return Json.TEXT.treeToValue(Json.TEXT.<ObjectNode>valueToTree(night).set("filters", Json.TEXT.valueToTree(filters)), Night.class);
     }
 
     private static Optional<String> refusal(Run run, Run... earlier) {

@@ -242,6 +242,54 @@ class ReplacingTest {
                 .doesNotContain(office.key("wednesday"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"id - (id = 59)::INT AS buyer", "DATE '2027-01-0%d' AS exported"})
+    void orIfTheNextExportRepeatsTheWholeNight(String column) throws IOException {
+        office.remove("events");
+        String records = "SELECT *, " + column + " FROM ($e)";
+        String sql = UNBILLED.replace("SELECT id FROM", "FROM");
+        office.write("events/a.parquet", records.formatted(4).replace("$e", events(0, 60)));
+        office.publish("monday", sql);
+        office.write("events/a.parquet", records.formatted(5).replace("$e", events(0, 80)));
+        office.publish("tuesday", sql);
+        office.write("events/a.parquet", records.formatted(4).replace("$e", events(0, 59)));
+        assertThat(office.refusal("monday-b", sql, "replaces", office.key("monday")))
+                .contains("takes rows out", office.key("tuesday"));
+    }
+
+    @Test
+    void aFileThatACorrectionTookOutIsBilledOnItsOwnNightButNotOneThatItCorrected() throws IOException {
+        office.write("events/stray.parquet", events(9000, 9400));
+        office.publish("monday", BILLING);
+        office.remove("events/stray.parquet");
+        office.write("events/depot-0.parquet", "SELECT * REPLACE (weight + 1 AS weight) FROM (" + events(0, 400) + ")");
+        office.publish("first", BILLING, "replaces", office.key("monday"));
+        office.deliver(2000);
+        office.write("events/stray.parquet", events(0, 400));
+        assertThat(office.refusal("tuesday", BILLING)).contains("Part of this night");
+        office.write("events/stray.parquet", events(9000, 9400));
+        office.publish("tuesday", BILLING);
+    }
+
+    @Test
+    void aCorrectionUnderANewDateLetsNoLateFileAndNoFurtherCorrectionBeBilledTwice() throws IOException {
+        String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
+        Map<String, String> monday = Map.of("day", "2027-01-04");
+        Object[] fix = {"variables", Map.of("day", "2027-01-06"), "replaces", office.key("monday"), "again", true};
+        String raised = "SELECT * REPLACE (weight + %d AS weight) FROM (" + events(0, 300).replace("%", "%%") + ")";
+        office.remove("events");
+        office.write("events/a.parquet", events(0, 300));
+        office.publish("monday", sql, "variables", monday);
+        office.write("events/a.parquet", events(300, 500));
+        office.publish("late", sql, "variables", monday);
+        office.write("events/b.parquet", raised.formatted(10));
+        assertThat(office.refusal("first", sql, fix)).contains("already billed", office.key("late"));
+        office.remove("events/a.parquet");
+        office.publish("first", sql, fix);
+        office.write("events/b.parquet", raised.formatted(20));
+        office.assertBilled(sql, "variables", monday);
+    }
+
     @Test
     void aCorrectionDoesNotBillTheRowsOfARetiredNight() {
         office.publish("monday", UNBILLED);

@@ -180,6 +180,36 @@ class UndecidableNightsTest {
     }
 
     @Test
+    void aCorrectionSaysThatItNoLongerBillsARowWhichItsFilesStillHave() {
+        String sql = numbered("""
+                SELECT id FROM (SELECT DISTINCT ON (id) * FROM 'orders.parquet' ORDER BY id, delivered)
+                ANTI JOIN $billed USING (id) WHERE delivered""");
+        String orders = "SELECT range AS id, range <> %d AS delivered FROM range(%d, %d)";
+        office.write("orders.parquet", orders.formatted(-1, 0, 60));
+        office.publish("monday", sql);
+        office.write("orders.parquet", orders.formatted(-1, 59, 120));
+        office.publish("tuesday", sql);
+        office.write("orders.parquet", orders.formatted(59, 0, 60));
+        JsonNode correction = office.submit("monday-b", sql, "replaces", office.key("monday"));
+        ExpectedToFail.because(
+                "the samples are of the input, and not of what is billed",
+                () -> assertThat(correction.path("error").asString("")).contains(office.key("tuesday")));
+    }
+
+    @Test
+    void aDaysEventsAreNotBilledAgainUnderIdsThatAreHandedOutAnew() {
+        String sql = numbered("SELECT *, getvariable('day') AS day FROM 'scans.parquet'");
+        String scans =
+                "SELECT range + %d AS id, range // 3 AS shipment, TIMESTAMP '2027-01-04' + to_seconds(range) AS seen FROM range(300)";
+        office.write("scans.parquet", scans.formatted(0));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.write("scans.parquet", scans.formatted(1000));
+        isBilledAgain(
+                "they pass for a second batch of that day",
+                office.submit("second", sql, "variables", Map.of("day", "2027-01-04")));
+    }
+
+    @Test
     void oneSecondBillUnderTwoLabelsLetsNoLaterNightThroughUnderThem() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('by') AS operator");
         office.deliver(0);

@@ -88,11 +88,19 @@ public record Night(
             choices = Objects.requireNonNullElse(choices, List.of());
         }
 
+        /** Then it takes all rows up to those, whatever a night took of which less is known. */
+        private boolean hasOnlyUpperBounds() {
+            String none = hashOf(List.of());
+            return bounds != null
+                    && !bounds.upper.equals(none)
+                    && Stream.of(bounds.lower, bounds.rest, bounds.equalColumns).allMatch(none::equals);
+        }
+
         /** Where one bound moves alone, the rows of one night are among the other's. New input may lie above a lower one. */
         private boolean mayPickUnseenBeside(Filters other, boolean sameInput) {
             Bounds theirs = other.bounds;
             if (bounds == null || theirs == null) {
-                return !unsampled.equals(other.unsampled);
+                return !unsampled.equals(other.unsampled) && !hasOnlyUpperBounds();
             }
             boolean moved = !bounds.lower.equals(theirs.lower) && !(sameInput && bounds.upper.equals(theirs.upper));
             return !bounds.rest.equals(theirs.rest)
@@ -277,7 +285,7 @@ public record Night(
     }
 
     /** Whether the two are known to take the same rows of a file that both read, whatever their variables. */
-    public boolean filtersAs(Night other) {
+    boolean filtersAs(Night other) {
         return filters != null && other.filters != null && !filtersOtherwiseThan(other);
     }
 
@@ -377,6 +385,17 @@ public record Night(
             }
         }
         return false;
+    }
+
+    /** Whether all that its largest source shares with a night is what that night's correction took out. */
+    public boolean hasOnlyRowsTakenOut(Night night, Night correction) {
+        if (sources.isEmpty()) {
+            return false;
+        }
+        Billed own = sources.getFirst();
+        return night.sources.stream().filter(own::isKindOf).anyMatch(before -> correction.sources.stream()
+                .filter(own::isKindOf)
+                .anyMatch(after -> own.sample().hasOnlyIdsTakenOut(before.sample(), after.sample())));
     }
 
     public boolean mayShareAFileWith(Night other) {

@@ -274,6 +274,13 @@ public final class Resemblance {
                 .anyMatch(match -> night.daysSharedWith(other).stream().anyMatch(match.pair::keepsTimesOf));
     }
 
+    /** Whether both chose alike among the same or corrected events, of a day that this night names. */
+    public boolean areEventsOfItsDay() {
+        return likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)
+                && !night.filtersOtherwiseThan(other)
+                && night.days().anyMatch(deciding.pair::keepsTimesOf);
+    }
+
     /** Whether it has the same kind of rows, and would pass for another night. A roll-up of more runs is none. */
     public boolean showsAnotherNight() {
         return !mayBeTheSameNight()

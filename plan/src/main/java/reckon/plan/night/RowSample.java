@@ -123,8 +123,8 @@ public record RowSample(
     }
 
     /**
-     * Whether it lacks a row that both of the others have. In a short list a customer is as unique as an id, so all must
-     * agree, unless one that is mostly new on the other night shows it.
+     * Whether it lacks a row that both of the others have. In a short list a customer is as unique as an id, so all with the
+     * most values must agree, unless one that is mostly new on the other night shows it.
      *
      * @param unlessRuledOut whether it is enough that it lacks any row of the first, where the samples are too small to say more
      */
@@ -133,7 +133,10 @@ public record RowSample(
         boolean fewer = hasFewerRowsThan(one);
         boolean inBoth = one.whole == null
                 || two.whole == null
-                || one.whole.overlap(two.whole).isSome();
+                || one.whole.overlap(two.whole).isSome()
+                || one.scanned.entrySet().stream()
+                        .anyMatch(scan -> scan.getKey().startsWith(TIMELESS)
+                                && Overlap.of(scan.getValue(), two.scanned.get(scan.getKey())).isMost());
         // Ids that start again each day are mostly shared, and their rows are not.
         if (ids.isEmpty()
                 || (!inBoth
@@ -147,11 +150,21 @@ public record RowSample(
         Predicate<String> mayLack = id -> unlessRuledOut
                 && !one.column(id).overlap(two.column(id)).exact()
                 && (fewer || one.column(id).sharesBeyond(one.column(id), own.apply(id)));
+        double most = ids.stream().mapToDouble(id -> one.column(id).estimate()).reduce(0, Math::max);
         return ids.stream().allMatch(lacks.or(mayLack))
+                || ids.stream().filter(id -> one.column(id).estimate() == most).allMatch(lacks)
                 || ids.stream()
                         .filter(id -> one.column(id).estimate() >= SourcePair.LEAST_KEYS
                                 && one.column(id).overlap(two.column(id)).isLittle())
                         .anyMatch(lacks);
+    }
+
+    /** Whether it has ids of a run's sample, and none that the sample of that run's correction has. */
+    boolean hasOnlyIdsTakenOut(RowSample run, RowSample correction) {
+        return !run.ids().isEmpty()
+                && run.ids().stream()
+                        .allMatch(id -> run.column(id).sharesBeyond(column(id), correction.column(id))
+                                && column(id).overlap(correction.column(id)).isNothing());
     }
 
     List<String> times() {
