@@ -9,3 +9,13 @@
 **Fix.** Roll-ups are compared, a retired night asks for `--again` once, the digest of 0.1.0 is tried too, and only a run that has the old one's rows excuses it.
 
 **Test.** `FormerDigestsTest`, `UpgradeTest`, `DoubtsTest.aVariableThatIsAddedAsAdvisedNeedsAgainOnce`.
+
+## After 35 days
+
+**Found by** the known issues of 0.7.0. A night of 0.2.0 that came in new files, with another count of rows, was compared for only 35 days. That limit is gone.
+
+**Cost.** Every commit of such a series compares up to 64 runs of 0.2.0 for good, as it did in those days. Their tables are not read if the night's events are later than they are.
+
+**What is left.** Only the last 64 such runs are compared, and of a table over 64 MiB only the times. To lift either limit would make every commit read all of the old tables; that was not built.
+
+**Test.** `KnownFormerNightsTest.aNightIsStillADoubtAfter35Days`; the other two there are expected to fail.

@@ -107,10 +107,13 @@ In each row, the two inputs give Reckon the same bytes, SQL, variables and histo
 | The same events under `by=a` and `by=b`, after one night was billed for both with `--again` | It is a second operator's slip | These are two charges on every night | Passes |
 | The same files and table under another series and an unrelated key | The series was renamed | It is a second book, such as the live one after a trial | Passes |
 | An anti join on `(id, at)`, then the same ids with `at` new | `at` is the time of the export | An id is billed for each of its times | Passes |
+| Under `max(day)`, the same rows and one more of a later day | It is a correction with a mistyped date | It is a growing folder after a night with one order | Passes, and bills that row alone |
+| Under another printed date, the same ids and amounts, now dated the first run's day | It is a resend with a new date of export | These are fees for the day before | Refuses once |
+| Under a date that picks the rate, the same rows without a time, on the second night | It is yesterday's folder | These are contracts at each day's rate | Passes |
 | The same ids with a new date and amounts, then those rows under another label, after `--again` for such a pair | It is a copy of a later night | It is a fee on a list that was counted anew | Passes |
 
 Those that pass could be refused once, too. But in each the second reading is the ordinary use, or what the SQL or an earlier `--again` asks for.
-An independent tester (a model) checked the pairs of 0.5.0; the last eight rows narrow those, and nobody else has checked them.
+An independent tester (a model) checked the pairs of 0.5.0; the last eleven rows narrow those, and nobody else has checked them.
 
 A key of 0.2.0 that is repeated in another time zone returns what was published. That release stored no zone, but to run the SQL again and compare the tables would mostly tell; that was not built.
 
@@ -188,7 +191,7 @@ rewritten files. The burden is now reversed. One table is compared, the largest,
 
 All three were then refused, and each next night ran. The last row is the one guess that is left. To refuse it would stop the first night of every
 pipeline that publishes only sums, since new files with other sums are all that a next night ever shows. With the large table, the commit's look at its
-input and files took 177 and 190 ms against 22 and 31 (two runs each, on a shared machine). That ends 35 days after the last run of 0.2.0.
+input and files took 177 and 190 ms against 22 and 31 (two runs each, on a shared machine).
 
 A repeated key of 0.2.0 is refused if a file that its fingerprint covers only in part is newer than the run. That also refuses a copy, which costs little,
 since `output` has the result. Its time zone was never stored, and a repeated key returns what was published.

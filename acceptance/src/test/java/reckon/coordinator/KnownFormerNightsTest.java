@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.acceptance.cluster.RunningCluster;
@@ -34,10 +36,14 @@ class KnownFormerNightsTest {
 
     @Test
     void aNightIsStillADoubtAfter35Days() {
-        assertThat(twinAfter(34)).isEqualTo("old");
-        String twin = twinAfter(36);
+        assertThat(twinAfter(36, 63)).isEqualTo("old");
+    }
+
+    @Test
+    void andAfter64LaterNightsOfItsRelease() {
+        String twin = twinAfter(36, 64);
         ExpectedToFail.because(
-                "an old night in new files, with another count of rows, is not compared",
+                "only so many are compared with new files that have another count of rows",
                 () -> assertThat(twin).isEqualTo("old"));
     }
 
@@ -50,9 +56,9 @@ class KnownFormerNightsTest {
                 () -> assertThat(large).isNotEqualTo(Likeness.OTHER));
     }
 
-    private String twinAfter(int days) {
+    private String twinAfter(int days, int nights) {
         PipelineRequest request = ApiJson.MAPPER.convertValue(
-                Map.of("sql", "CREATE TABLE t AS FROM 'new.csv';", "input", folder.toString()), PipelineRequest.class);
+                Map.of("sql", "CREATE TABLE t AS SELECT getvariable('day') FROM 'new.csv';", "input", folder.toString(), "variables", Map.of("day", "99")), PipelineRequest.class);
         StagePlan stages = new StagePlan(List.of(), List.of(), List.of(), List.of(), List.of());
         ActiveRun active = new ActiveRun(
                 run("new", Duration.ofDays(days)),
@@ -68,7 +74,10 @@ class KnownFormerNightsTest {
                         "sources",
                         List.of(Map.of("source", 0, "merged", List.of()))),
                 Night.class);
-        return new FormerTables(active, night, List.of(), 100).among(List.of(run("old", Duration.ZERO)), List.of());
+        List<Run> rivals = Stream.concat(IntStream.range(0, nights).mapToObj(day -> "night-" + day), Stream.of("old"))
+                .map(key -> run(key, Duration.ZERO))
+                .toList();
+        return new FormerTables(active, night, List.of(), 100).among(rivals, List.of());
     }
 
     private static Run run(String key, Duration admitted) {

@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -35,8 +34,6 @@ import reckon.warehouse.Warehouse;
  */
 record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long inputRows) {
     private static final int MOST_RUNS = 64;
-    /** After that, a night whose files and count of rows are new costs no comparison. */
-    private static final Duration RECENT = Duration.ofDays(35);
 
     /**
      * The digest of the run that billed this night, or empty. It blocks.
@@ -49,7 +46,6 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
         }
         List<Run> former = rivals.stream()
                 .filter(run -> run.profile().night() == null && !replaced.contains(run))
-                .filter(run -> isRecent(run) || hasAsManyRowsAs(run) || hadSomeInput(run) || isNamedBy(run))
                 .sorted(Comparator.comparing(run -> !hasAsManyRowsAs(run) && !isNamedBy(run)))
                 .limit(MOST_RUNS)
                 .toList();
@@ -183,10 +179,6 @@ record FormerTables(ActiveRun active, Night night, List<OutputFile> files, long 
 
     private boolean hasAsManyRowsAs(Run run) {
         return figuresOf(run).inputRows() == inputRows;
-    }
-
-    private boolean isRecent(Run run) {
-        return active.run().admittedAtMillis() - run.admittedAtMillis() < RECENT.toMillis();
     }
 
     private PipelineRequest request() {
