@@ -58,7 +58,14 @@ class KnownFormerNightsTest {
 
     private String twinAfter(int days, int nights) {
         PipelineRequest request = ApiJson.MAPPER.convertValue(
-                Map.of("sql", "CREATE TABLE t AS SELECT getvariable('day') FROM 'new.csv';", "input", folder.toString(), "variables", Map.of("day", "99")), PipelineRequest.class);
+                Map.of(
+                        "sql",
+                        "CREATE TABLE t AS SELECT getvariable('day') FROM 'new.csv';",
+                        "input",
+                        folder.toString(),
+                        "variables",
+                        Map.of("day", "99")),
+                PipelineRequest.class);
         StagePlan stages = new StagePlan(List.of(), List.of(), List.of(), List.of(), List.of());
         ActiveRun active = new ActiveRun(
                 run("new", Duration.ofDays(days)),

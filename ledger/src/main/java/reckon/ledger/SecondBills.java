@@ -305,7 +305,9 @@ final class SecondBills {
         }
         Night standing = nightOf(replacement, published);
         return (standing.isForOtherValuesThan(replaced.night)
-                        && Resemblance.of(night, standing).filter(Resemblance::areEventsOfItsDay).isEmpty())
+                        && Resemblance.of(night, standing)
+                                .filter(Resemblance::areEventsOfItsDay)
+                                .isEmpty())
                 || Resemblance.of(standing, replaced.night)
                         .filter(rows -> rows.likeness().compareTo(Likeness.OTHER) >= 0)
                         .isPresent()

@@ -73,7 +73,9 @@ record Twin(Run run, String standing, String deed, Sign sign, Resemblance rows) 
             case SAME_FILE ->
                 "Part of this night is already billed: %s for %s, with the same content. Remove that file, or wait for the new one."
                                 .formatted(twin, rows.repeatedFile(run.key()).orElseThrow())
-                        + (standing.equals(run.key()) ? "" : " If the correction took that file out, keep it and give --again.")
+                        + (standing.equals(run.key())
+                                ? ""
+                                : " If the correction took that file out, keep it and give --again.")
                         + waysOn(standing) + " If that file is billed every night, "
                         + (unlike(night).isEmpty() ? NAME_THE_NIGHT : "give --again this once.");
             case RELABELLED ->

@@ -84,7 +84,8 @@ class SecondBillsTest {
     }
 
     private static Night with(Night night, Map<String, Object> filters) {
-        return Json.TEXT.treeToValue(Json.TEXT.<ObjectNode>valueToTree(night).set("filters", Json.TEXT.valueToTree(filters)), Night.class);
+        return Json.TEXT.treeToValue(
+                Json.TEXT.<ObjectNode>valueToTree(night).set("filters", Json.TEXT.valueToTree(filters)), Night.class);
     }
 
     private static Optional<String> refusal(Run run, Run... earlier) {

@@ -36,8 +36,9 @@ record RepeatedFiles(Records records, List<Source> sources) {
         List<Run> possible = rivals.stream()
                 .filter(run -> !night.mayOverlap() && leftOut.stream().noneMatch(path -> path.matchesKey(run.key())))
                 .filter(run -> Optional.ofNullable(run.profile().night())
-                        .filter(earlier -> (!night.isForOtherValuesThan(earlier) || !night.filtersOtherwiseThan(earlier))
-                                && night.mayShareAFileWith(earlier))
+                        .filter(earlier ->
+                                (!night.isForOtherValuesThan(earlier) || !night.filtersOtherwiseThan(earlier))
+                                        && night.mayShareAFileWith(earlier))
                         .isPresent())
                 .sorted(Comparator.comparing(run -> night.isForOtherValuesThan(
                         Objects.requireNonNull(run.profile().night()))))

@@ -276,7 +276,8 @@ class ReplacingTest {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('day') AS day");
         Map<String, String> monday = Map.of("day", "2027-01-04");
         Object[] fix = {"variables", Map.of("day", "2027-01-06"), "replaces", office.key("monday"), "again", true};
-        String raised = "SELECT * REPLACE (weight + %d AS weight) FROM (" + events(0, 300).replace("%", "%%") + ")";
+        String raised = "SELECT * REPLACE (weight + %d AS weight) FROM ("
+                + events(0, 300).replace("%", "%%") + ")";
         office.remove("events");
         office.write("events/a.parquet", events(0, 300));
         office.publish("monday", sql, "variables", monday);

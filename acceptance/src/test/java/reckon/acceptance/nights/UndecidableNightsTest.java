@@ -210,6 +210,43 @@ class UndecidableNightsTest {
     }
 
     @Test
+    void norAreAFirstNightsEventsWithoutATimeUnderADateThatPicksTheRate() {
+        String sql = numbered("""
+                SELECT id, rate FROM 'orders.parquet', 'rates.parquet' WHERE valid = getvariable('day')::DATE""");
+        office.write("orders.parquet", "SELECT range AS id FROM range(100)");
+        office.write(
+                "rates.parquet", "SELECT DATE '2027-01-04' + range::INT AS valid, range + 1.5 AS rate FROM range(2)");
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        isBilledAgain(
+                "they pass for contracts at each day's rate",
+                office.submit("second", sql, "variables", Map.of("day", "2027-01-05")));
+    }
+
+    @Test
+    void norUnderADateThatOnlyAReportTests() {
+        String sql = BILLING
+                + "CREATE TABLE odd AS FROM 'events/*.parquet' WHERE strftime(seen, '%Y-%m-%d') <> getvariable('day');";
+        office.deliver(0);
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        isBilledAgain(
+                "the filter of a report passes for one of the bills",
+                office.submit("second", sql, "variables", Map.of("day", "2027-01-05")));
+    }
+
+    @Test
+    void theNextDayRunsBesideACheckThoughTheWindowsTouch() {
+        String sql = "SELECT id FROM 'days.parquet' GROUP BY id HAVING count(*) > 1;"
+                + numbered("FROM 'days.parquet' WHERE seen BETWEEN $day AND $day + 1")
+                        .replace("$day", "getvariable('day')::DATE");
+        office.write("days.parquet", events(86_000, 86_800));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        JsonNode next = office.submit("second", sql, "variables", Map.of("day", "2027-01-05"));
+        ExpectedToFail.because(
+                "the check hides that the windows share only midnight",
+                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
+    }
+
+    @Test
     void oneSecondBillUnderTwoLabelsLetsNoLaterNightThroughUnderThem() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('by') AS operator");
         office.deliver(0);

@@ -393,9 +393,11 @@ public record Night(
             return false;
         }
         Billed own = sources.getFirst();
-        return night.sources.stream().filter(own::isKindOf).anyMatch(before -> correction.sources.stream()
+        return night.sources.stream()
                 .filter(own::isKindOf)
-                .anyMatch(after -> own.sample().hasOnlyIdsTakenOut(before.sample(), after.sample())));
+                .anyMatch(before -> correction.sources.stream()
+                        .filter(own::isKindOf)
+                        .anyMatch(after -> own.sample().hasOnlyIdsTakenOut(before.sample(), after.sample())));
     }
 
     public boolean mayShareAFileWith(Night other) {

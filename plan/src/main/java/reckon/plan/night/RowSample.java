@@ -136,7 +136,8 @@ public record RowSample(
                 || one.whole.overlap(two.whole).isSome()
                 || one.scanned.entrySet().stream()
                         .anyMatch(scan -> scan.getKey().startsWith(TIMELESS)
-                                && Overlap.of(scan.getValue(), two.scanned.get(scan.getKey())).isMost());
+                                && Overlap.of(scan.getValue(), two.scanned.get(scan.getKey()))
+                                        .isMost());
         // Ids that start again each day are mostly shared, and their rows are not.
         if (ids.isEmpty()
                 || (!inBoth
