@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +29,13 @@ final class CoordinatorCommand implements Callable<Integer> {
     private static final Duration LONGEST_START = Duration.ofSeconds(30);
     private static final Duration LONGEST_ANSWER = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(200);
+
+    private enum State {
+        DOWN,
+        /** It listens, but may not answer its peers yet, and a recovery would then give up its log. */
+        STARTING,
+        STARTED
+    }
 
     static final class Membership {
         @Option(names = "--id", paramLabel = "ID", description = "This coordinator's id among the members.")
@@ -112,8 +120,9 @@ final class CoordinatorCommand implements Callable<Integer> {
             @Mixin Printer printer)
             throws IOException {
         JsonNode answer = cluster.repairing(REPAIR_PATIENCE, client -> {
-            if (!forceFirstThatAnswers(client)) {
-                awaitAll(client);
+            var _ = await(client, state -> state != State.STARTING);
+            // The first majority to start could lack the highest log, so a second try needs them all.
+            if (!forceFirstThatAnswers(client) && await(client, state -> state == State.STARTED)) {
                 var _ = forceFirstThatAnswers(client);
             }
             return client.post("/v1/coordinators/catch-up", Map.of("accept_loss", acceptLoss));
@@ -130,20 +139,26 @@ final class CoordinatorCommand implements Callable<Integer> {
         return Main.DONE;
     }
 
-    /** They may have been started just now. The first majority to listen could lack the highest log. */
-    private static void awaitAll(Client client) {
+    /** Whether all coordinators have come to such a state in time. */
+    private static boolean await(Client client, Predicate<State> wanted) {
         long giveUp = System.nanoTime() + LONGEST_START.toNanos();
-        while (!client.endpoints().stream().allMatch(CoordinatorCommand::answers) && System.nanoTime() - giveUp < 0) {
+        while (!client.endpoints().stream().map(CoordinatorCommand::stateOf).allMatch(wanted)) {
+            if (System.nanoTime() - giveUp > 0) {
+                return false;
+            }
             LockSupport.parkNanos(POLL.toNanos());
         }
+        return true;
     }
 
-    private static boolean answers(Endpoint endpoint) {
+    private static State stateOf(Endpoint endpoint) {
         try {
-            var _ = endpoint.call("/v1/node", null, LONGEST_ANSWER);
-            return true;
+            JsonNode self = endpoint.call("/v1/node", null, LONGEST_ANSWER).body();
+            return self.hasNonNull("waiting_for") && !self.path("blocked").asBoolean(false)
+                    ? State.STARTING
+                    : State.STARTED;
         } catch (IOException down) {
-            return false;
+            return State.DOWN;
         }
     }
 

@@ -9,6 +9,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,16 +24,22 @@ class RecoverCommandTest {
     @TempDir
     Path folder;
 
+    /** The coordinator listens before it has read its log, and so does another after the first refusal. */
     @Test
-    void asksAgainOnceTheCoordinatorsHaveStarted() throws IOException {
+    void forcesNothingWhileACoordinatorStartsAndAsksAgainAfterwards() throws IOException {
+        String starting = "{\"waiting_for\": \"Reading its log\", \"blocked\": false}";
+        String blocked = "{\"waiting_for\": \"an operator\", \"blocked\": true}";
+        String refusal = "{\"error\": \"Recovery needs 2 running coordinators\"}";
+        Queue<String> answers = new ConcurrentLinkedQueue<>(List.of(starting, blocked, refusal, starting, blocked));
         List<String> asked = new CopyOnWriteArrayList<>();
         HttpServer coordinator =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
-                    boolean isAlone = asked.isEmpty();
-                    asked.add(request.getRequestURI().getPath());
-                    byte[] body =
-                            (isAlone ? "{\"error\": \"Recovery needs 2 running coordinators\"}" : "{}").getBytes(UTF_8);
-                    request.sendResponseHeaders(isAlone ? 400 : 200, body.length);
+                    asked.add(Path.of(request.getRequestURI().getPath())
+                            .getFileName()
+                            .toString());
+                    String answer = Objects.requireNonNullElse(answers.poll(), "{}");
+                    byte[] body = answer.getBytes(UTF_8);
+                    request.sendResponseHeaders(answer.equals(refusal) ? 400 : 200, body.length);
                     request.getResponseBody().write(body);
                     request.close();
                 });
@@ -47,6 +56,6 @@ class RecoverCommandTest {
         } finally {
             coordinator.stop(0);
         }
-        assertThat(asked).endsWith("/v1/node", "/v1/coordinators/recover", "/v1/coordinators/catch-up");
+        assertThat(asked).containsExactly("node", "node", "recover", "node", "node", "recover", "catch-up");
     }
 }
