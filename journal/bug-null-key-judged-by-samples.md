@@ -10,7 +10,7 @@
 say nothing about which rows overlap. An earlier `(7, NULL)` was not compared with `(7, 1)`.
 
 **Fix.** `(7, NULL)` twice is a second bill and `('north', NULL)` twice is not, and nothing in the keys tells which. So the exact count refuses, until the user has said once with `--again` that such rows are new.
-After that only input that is mostly the same, or has the same file, is refused. With `union_by_name`, a row also counts if the rest of its key was only ever billed with a NULL.
+After that only [input that is sent again](bug-null-key-consent-too-wide-and-too-narrow.md) is refused. With `union_by_name`, a row also counts if the rest of its key was only ever billed with a NULL.
 
 **What lost.** To guess from how many rows share the rest of the key: that publishes on a guess. To take any earlier NULL for a wildcard: one manual charge of a depot would then match all of its tickets.
 To accept a night of 0.7.0 with such repeats as the user's word: it may be the very second bill.

@@ -12,6 +12,6 @@ One that shows only the key may be of fees, so it is refused until `--again` has
 **Wrong guess.** That the check would have to read the earlier numbered tables, which the pipeline does not. The pipeline itself takes a seen row for billed, so its own source is enough.
 And not every thinned table will do: one that lists the rows too old to bill repeats them rightly.
 
-**Left.** A pipeline whose numbered tables do not have the key, as with one invoice for each customer (`UndecidableLookupsTest`). The check would have to follow the key to the rows below the aggregate, past filters that may drop them.
+**Left.** A pipeline whose numbered tables do not have the key under its name, as with one invoice for each customer, or print the window's date as text (`UndecidableLookupsTest`). The check would have to follow the key to the rows below the aggregate, past filters that may drop them.
 
 **Test.** `LeavingOutTest.aWindowOnATableOfAllRowsSeenIsCheckedByTheNumberedRows`, which failed before, and `.butNotByRowsThatAreTooOldToBeBilled`.

@@ -3,14 +3,10 @@ package reckon.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
-import reckon.plan.Lists;
-import reckon.plan.PublishedPath;
 import reckon.plan.RunProfile;
-import reckon.plan.night.Likeness;
 import reckon.plan.night.Night;
 import reckon.plan.night.Resemblance;
 
@@ -75,9 +71,7 @@ final class Twins {
         return new SecondBills(run, series, published)
                 .twin()
                 .map(twin -> twin.explain(night))
-                .or(() -> missedBills(night))
-                .or(() -> redatedBills(night, published))
-                .or(() -> billsWithoutAKey(run, night, published))
+                .or(new MissedBills(run, night, published)::explain)
                 .or(() -> formerTwin(run, night, committed, published))
                 .map(why -> billed(
                         why + loss.map(also -> " Also: " + also.message()).orElse("")))
@@ -90,68 +84,6 @@ final class Twins {
         return Resemblance.of(SecondBills.nightOf(replaced, published), SecondBills.nightOf(twin.run(), published))
                 .filter(rows -> rows.isCertain() || rows.sharesARow())
                 .isPresent();
-    }
-
-    private static Optional<String> missedBills(Night night) {
-        return Optional.ofNullable(night.missesItsBills())
-                .map(_ ->
-                        ("Rows of this night are already billed: it would write rows that published/%s has. The pipeline"
-                                        + " means to leave those out, and misses them. Widen its window of dates, or look them up by the"
-                                        + " very values that it writes. To bill the same rows a second time, give --again.")
-                                .formatted(String.join(", published/", night.leavesOut())));
-    }
-
-    /** A run that stands and was told to do the same shows that such rows are due again. */
-    private static Optional<String> redatedBills(Night night, PublishedRuns published) {
-        if (!night.repeats().contains(Night.Repeat.REDATED)
-                || repeatingAs(night, Night.Repeat.REDATED, published).findAny().isPresent()) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                ("Rows of this night are already billed: published/%s has their keys, on dates outside the pipeline's"
-                                + " window. Widen the window. If such rows are due again, as fees are, give --again this once.")
-                        .formatted(String.join(", published/", night.leavesOut())));
-    }
-
-    /** Only the user can tell that rows with a NULL in their key are new ones. They never are in input that is sent again. */
-    private static Optional<String> billsWithoutAKey(Run run, Night night, PublishedRuns published) {
-        if (!night.repeats().contains(Night.Repeat.WITH_NULL)) {
-            return Optional.empty();
-        }
-        List<PublishedPath> paths = Lists.map(night.leavesOut(), PublishedPath::new);
-        Optional<String> resent = published.all().reversed().stream()
-                .filter(other -> other.profile().night() != null
-                        && paths.stream()
-                                .anyMatch(path -> published.shows(
-                                        other, path, run.profile().replaces())))
-                .filter(other -> Resemblance.of(night, SecondBills.nightOf(other, published))
-                        .filter(Resemblance::sharesARow)
-                        .filter(rows -> rows.likeness().isAtLeastAsAlikeAs(Likeness.SAME_KEYS)
-                                || rows.repeatedFile(other.key()).isPresent())
-                        .isPresent())
-                .findFirst()
-                .map(other ->
-                        ("Rows of this night are already billed, by key '%s', and the pipeline misses those with a NULL in their"
-                                        + " key. Look rows up by values that are never NULL. If all such rows are new, give --again.")
-                                .formatted(other.key()));
-        if (resent.isPresent()
-                || repeatingAs(night, Night.Repeat.WITH_NULL, published).anyMatch(Night::mayOverlap)) {
-            return resent;
-        }
-        return Optional.of(
-                ("Rows of this night are already billed, as far as can be told: published/%s has their keys, with a NULL that"
-                                + " no lookup finds. If such a key names one row, look it up by IS NOT DISTINCT FROM, or by its columns that are"
-                                + " never NULL. If rows with a NULL in their key are always new, give --again this once.")
-                        .formatted(String.join(", published/", night.leavesOut())));
-    }
-
-    /** The standing nights that leave out the same tables, and have repeated their keys in this way. */
-    private static Stream<Night> repeatingAs(Night night, Night.Repeat kind, PublishedRuns published) {
-        return published.all().stream()
-                .filter(other -> published.replacementOf(other.key()).isEmpty())
-                .flatMap(other -> Stream.ofNullable(other.profile().night()))
-                .filter(other ->
-                        other.repeats().contains(kind) && other.leavesOut().equals(night.leavesOut()));
     }
 
     /** The leader has compared it with the runs of stored format 1, which kept no samples. */

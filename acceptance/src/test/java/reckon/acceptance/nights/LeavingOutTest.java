@@ -240,6 +240,34 @@ class LeavingOutTest {
     }
 
     @Test
+    void rollingExportsWithNewRowsWithoutAKeyNeedAgainOnceEvenIfThatNightIsReplaced() {
+        String sql = numbered("""
+                FROM (SELECT nullif(id, getvariable('last')::BIGINT) AS id FROM 'events/*.parquet' WHERE id % 100 <> 99 OR id = getvariable('last')::BIGINT)
+                ANTI JOIN $billed USING (id)""");
+        office.publish("first", sql, "variables", Map.of("last", "1999"));
+        office.deliver(500);
+        assertThat(office.refusal("second", sql, "variables", Map.of("last", "2499")))
+                .contains("--again this once");
+        office.publish("second", sql, "variables", Map.of("last", "2499"), "again", true);
+        office.publish(
+                "fix", sql, "variables", Map.of("last", "2499"), "again", true, "replaces", office.key("second"));
+        office.deliver(1000);
+        assertThat(RunningCluster.table(office.publish("third", sql, "variables", Map.of("last", "2999")), "billed"))
+                .hasSize(496);
+    }
+
+    @Test
+    void againForANightThatIsRunAnewSaysNothingOfLaterNights() {
+        String sql = numbered("""
+                FROM (SELECT id, nullif(id % 2, 1) AS leg FROM 'events/*.parquet')
+                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT'}) USING (id, leg)""");
+        office.publish("first", sql);
+        office.publish("anew", sql, "again", true);
+        office.deliver(1999);
+        assertThat(office.refusal("second", sql)).contains("already billed", "NULL");
+    }
+
+    @Test
     void oneSuchRepeatAmongManyRowsIsRefused() {
         String sql = numbered("""
                 FROM (SELECT id, nullif(id % 2, 1) AS leg FROM 'events/*.parquet')
@@ -261,6 +289,10 @@ class LeavingOutTest {
         office.publish("new", sql);
         office.deliver(0);
         assertThat(office.refusal("third", sql)).contains("already billed", "NULL");
+        String nullSafe = sql.replace(
+                        "1::BIGINT AS leg FROM 'events/*.parquet')", "1::BIGINT AS leg FROM 'events/*.parquet') e")
+                .replace("USING (id, leg)", "b ON e.id = b.id AND e.leg IS NOT DISTINCT FROM b.leg");
+        assertThat(office.refusal("third", nullSafe)).contains("already billed", "NULL");
     }
 
     @ParameterizedTest

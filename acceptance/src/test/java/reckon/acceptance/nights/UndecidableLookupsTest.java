@@ -9,6 +9,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.known.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -30,11 +32,14 @@ class UndecidableLookupsTest {
                 UNION ALL SELECT NULL"""));
     }
 
-    @Test
-    void norIsOneOutsideTheWindowOnATableOfAllRowsSeenIfOnlyTotalsAreNumbered() {
-        isBilledAgain(
-                "that table repeats rows either way",
-                LeavingOutTest.leavingOutSeenRows("SELECT count(*) AS id FROM unseen GROUP BY customer"));
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) AS id FROM unseen GROUP BY customer",
+                "SELECT id, strftime(seen, '%d.%m.%Y') AS seen FROM unseen"
+            })
+    void norIsOneOutsideTheWindowOnATableOfAllRowsSeenIfTheNumberedOneHasOtherValues(String numbered) {
+        isBilledAgain("that table repeats rows either way", LeavingOutTest.leavingOutSeenRows(numbered));
     }
 
     @Test
@@ -61,6 +66,37 @@ class UndecidableLookupsTest {
         office.publish("second", sql, "again", true);
         office.deliver(3999);
         isBilledAgain("they pass for new rows from then on", office.submit("third", sql));
+    }
+
+    @Test
+    void norAreRowsThatWereBilledBeforeTheirKeyGainedTwoColumns() {
+        String sql = numbered("""
+                FROM (SELECT id, 1::BIGINT AS leg, 1::BIGINT AS stop FROM 'events/*.parquet') ANTI JOIN read_parquet(
+                    'published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT', stop: 'BIGINT'}, union_by_name = true)
+                USING (id, leg, stop)""");
+        office.deliver(0);
+        office.publish("first", numbered("SELECT id FROM 'events/*.parquet' ANTI JOIN $billed USING (id)"));
+        office.deliver(2000);
+        office.publish("second", sql.replace("(id, leg, stop)", "(id)"));
+        office.deliver(0);
+        isBilledAgain("one column at a time is left out", office.submit("third", sql));
+    }
+
+    @Test
+    void aLateDepotsNewRowWithoutAKeyIsNotRefusedOnceSuchRowsWereSaidToBeNew() {
+        String sql = numbered(
+                "FROM (SELECT if(id % 3000 = 7, NULL, id) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)");
+        office.deliver(0);
+        office.publish("first", sql);
+        office.deliver(2000);
+        office.publish("second", sql, "again", true);
+        office.deliver(4000);
+        office.publish("third", sql);
+        office.write("events/late.parquet", Office.events(6000, 6010));
+        JsonNode late = office.submit("late", sql);
+        ExpectedToFail.because(
+                "nothing shows which file has that row",
+                () -> assertThat(late.path("state").asString("")).isEqualTo("published"));
     }
 
     private void isBilledAgain(String bug, String sql) {

@@ -83,7 +83,7 @@ public final class BilledAgain {
         for (BilledAgain check : checksOf(bound, proof, hasTable)) {
             add.accept(TABLE, check.missed(Set.of(), columns));
             add.accept(tableOf(Night.Repeat.WITH_NULL), check.unmatchable(columns));
-            check.lookups.strictFields().stream()
+            check.lookups.keyFields().stream()
                     .sorted()
                     .forEach(name -> add.accept(tableOf(Night.Repeat.WITH_NULL), check.billedWithout(name, columns)));
             if (!check.datesThatMayMove().isEmpty()) {
