@@ -7,6 +7,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Canonical;
 import reckon.columns.Hashes;
+import reckon.columns.RowSizes;
 
 /** Splits rows that do not fit in memory into parts on disk, so that equal keys fall into the same part. */
 final class KeyParts {
@@ -15,13 +16,16 @@ final class KeyParts {
     /** So that each part's pieces are worth a write. */
     private static final int BATCH_ROWS = 1 << 14;
 
+    /** Scattering takes 64 bytes a row beside a copy of the rows, and a join may bring all that it has read as one batch. */
+    private static final long MOST_BATCH_BYTES = 4 << 20;
+
     private KeyParts() {}
 
     /** @param salt the exchange and every earlier split have used the same hashes, so each split needs its own */
     static List<HeldRows> split(Task task, BatchStream rows, Canonical keys, int salt) {
         List<HeldRows> parts = Stream.generate(task::hold).limit(COUNT).toList();
         Streams.forEach(
-                Batches.coalesce(task.whileWanted(rows), BATCH_ROWS),
+                RowSizes.cut(Batches.coalesce(task.whileWanted(rows), BATCH_ROWS), MOST_BATCH_BYTES),
                 batch -> scatter(batch, Hashes.ofRows(keys.of(batch)), salt, parts));
         return parts;
     }

@@ -6,7 +6,6 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.columns.Batch;
@@ -17,8 +16,6 @@ import reckon.columns.Vectors;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
-import reckon.plan.RunSettings;
-import reckon.plan.StagePlan;
 import reckon.plan.Type;
 
 class EvaluatorTest {
@@ -40,10 +37,7 @@ class EvaluatorTest {
         Plans plans = new Plans();
         Column number = plans.column(Type.BIGINT);
         Assignment text = new Assignment(plans.column(Type.VARCHAR), new Expr.Cast(number.ref(), Type.VARCHAR, false));
-        StagePlan plan = plans.stage(1, plans.write("unused", plans.generate(0, "i", Type.BIGINT)));
-        RunSettings run = new RunSettings("run", folder.toString(), folder.toString(), "UTC", new TreeMap<>(), 0);
-        Attempt attempt = new Attempt(
-                plan, run, plan.stages().getFirst(), 0, "a", new MemoryExchange(plan, 1).ports(0, () -> false));
+        Attempt attempt = plans.anyAttempt(folder);
         Slot slot = new Slot(folder, 128 << 20);
         try (Task task = new Task(attempt, slot, new MemoryBudget(BUDGET_BYTES, _ -> {}), new BroadcastCache(0))) {
             BatchStream computed = Evaluator.open(task, List.of(text), oneRowOfEach, List.of(number));

@@ -8,6 +8,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
@@ -15,6 +16,7 @@ import reckon.plan.ColumnFactory;
 import reckon.plan.Edge;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
+import reckon.plan.RunSettings;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 import reckon.plan.Type;
@@ -99,5 +101,13 @@ final class Plans {
         } catch (SQLException e) {
             throw new AssertionError(e);
         }
+    }
+
+    /** For a test that makes its own {@link Task}. */
+    Attempt anyAttempt(Path folder) {
+        StagePlan plan = stage(1, write("unused", generate(0, "i", Type.BIGINT)));
+        RunSettings run = new RunSettings("run", folder.toString(), folder.toString(), "UTC", new TreeMap<>(), 0);
+        return new Attempt(
+                plan, run, plan.stages().getFirst(), 0, "a", new MemoryExchange(plan, 1).ports(0, () -> false));
     }
 }
