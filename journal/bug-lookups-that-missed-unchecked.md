@@ -19,3 +19,4 @@ I first called two more cases undecidable, and an independent checker (a model) 
 **Cost.** A pipeline with a key of several columns scans them once more in its earlier tables, for rows with a NULL. That was not timed.
 
 **Test.** `LeavingOutTest.andOneWhoseWindowOrKeysMissWhatItBilled`, of which three new cases failed before, `.aRepeatedKeyWithANullNeedsAgainOnceAndIsThenRefusedOnlyInTheSameFiles` and `.norIsANewRowWithANullInItsKey`.
+One of those three cases, with a NULL in its key, left that list when such keys got [a rule of their own](bug-null-key-judged-by-samples.md); `oneSuchRepeatAmongManyRowsIsRefused` covers it.

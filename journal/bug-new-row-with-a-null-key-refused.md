@@ -12,6 +12,6 @@ join by `IS NOT DISTINCT FROM` would have dropped such rows unbilled.
 **What lost.** My first fix compared such rows in all their columns. A second tester (a model) showed that every later night then failed once a column that the pipeline
 never reads had been empty, text or absent on one night.
 
-**Cost.** Nights that overlap and always have such rows are refused until the key has no NULL. In a large night the sample can miss a small overlap.
+**Cost,** while that rule held: nights that overlapped and always had such rows were refused, and samples missed small overlaps.
 
-**Test.** `LeavingOutTest.aRepeatedKeyWithANullNeedsAgainOnceAndIsThenRefusedOnlyInTheSameFiles` and `.aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType`. Both were written with the fix; the testers' scripts failed before it.
+**Test.** `LeavingOutTest.aColumnOfEarlierBillsThatNothingReadsMayHaveAnyType`, written with the fix; the tester's script failed before it. The other test went with the rule.
