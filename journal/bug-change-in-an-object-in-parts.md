@@ -13,6 +13,8 @@
   so for their objects in several parts only the bytes that were read count.
 - **What stays.** With opaque ETags, an equal upload and one that differs in unread bytes show the same: another ETag, and the same bytes wherever the run read.
   Only a run that downloads every byte could tell them apart.
+  An independent tester (a model) also showed that parts of 6, 5, 7 and 6 MiB pass for even ones, so that an equal upload is refused, and that parts numbered with gaps hide a change.
+  Asking for every part would mend the first, at a request for each part each night.
 - **Tried and undone.** Scans of S3 hashed each file whole, as those of a folder do. A sum over one column and one day of a month of 627 MiB then fetched 639 MiB instead of 13, each night and in proportion
   to the history. That breaks the promise to fetch only the needed columns, and is worse than the bug, whose old result has the right rows. Refusing the repeat instead would refuse every equal upload to an encrypted bucket.
 - **Test.** `BucketInputTest.aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput`, with real uploads. `KnownInputIssuesTest` has the rest.

@@ -27,3 +27,8 @@
 that is matched with nothing but itself: not joined, compared, united or passed through a formula. No release had that bug.
 
 **Cost.** A task reports up to 1,000 usual and 1,000 odd spellings. Beyond that an odd one still fails the run, and does so at its end. A column with so many values is seldom watched, since its sample shows amounts.
+
+## What stays
+
+An independent tester (a model) found that a statement which runs whole still merges `1.1` and `1.10`: nothing looks for its grouping. Watching every column that it reads would refuse plain sums.
+Following grouped columns through DuckDB's plan, as `OrderedTexts` does for ordered ones, passed its tests in a first attempt for plain keys of groups, but is not part of this release. `KnownInputIssuesTest` expects it to fail.

@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,8 @@ import reckon.sql.BindSettings;
 import reckon.sql.Binder;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 
 /** Input that is misread, or refused without need. In the texts of files a slash is a line feed. */
 class KnownInputIssuesTest {
@@ -259,6 +262,39 @@ class KnownInputIssuesTest {
     }
 
     @Test
+    void unevenPartsThatAddUpAsEvenOnesDoAreNotTakenForThose() throws Exception {
+        S3Store s3 = LocalS3.shared().store();
+        S3Address night = LocalS3.shared().newBucket().resolve("night");
+        String key = night.resolve("a.parquet").key();
+        var _ = s3.call("upload in parts", client -> {
+            String id = client.createMultipartUpload(
+                            it -> it.bucket(night.bucket()).key(key))
+                    .uploadId();
+            List<CompletedPart> parts = new ArrayList<>();
+            for (int mebibytes : List.of(6, 5, 7, 1)) {
+                int number = parts.size() + 1;
+                String tag = client.uploadPart(
+                                it -> it.bucket(night.bucket())
+                                        .key(key)
+                                        .uploadId(id)
+                                        .partNumber(number),
+                                RequestBody.fromBytes(new byte[mebibytes << 20]))
+                        .eTag();
+                parts.add(CompletedPart.builder().partNumber(number).eTag(tag).build());
+            }
+            return client.completeMultipartUpload(it ->
+                    it.bucket(night.bucket()).key(key).uploadId(id).multipartUpload(upload -> upload.parts(parts)));
+        });
+        Store store = new BucketStore(s3, night.toString(), false);
+        try (OpenFile file = store.open(store.find("a.parquet").orElseThrow())) {
+            Optional<Long> partBytes = file.partBytes();
+            ExpectedToFail.because(
+                    "only the first and the last are asked for, so an equal upload seems changed",
+                    () -> assertThat(partBytes).isEmpty());
+        }
+    }
+
+    @Test
     void aSubtotalThatOnlyAnAggregateLeavesOutIsPassed(@TempDir Path folder) throws IOException {
         try (InProcess engine = new InProcess(folder)) {
             Files.createDirectories(engine.input());
@@ -333,6 +369,19 @@ class KnownInputIssuesTest {
         ExpectedToFail.because(
                 "no scan sees how the other side spells it",
                 () -> assertThat(failure).isNull());
+    }
+
+    @Test
+    void aSecondSpellingFailsAStatementThatRunsWhole() throws IOException {
+        for (int depot = 10; depot < 50; depot++) {
+            write(depot + ".csv", "id,tariff/" + depot + "," + (depot == 11 ? "1.10" : "1.1") + "/");
+        }
+        String query = "SELECT tariff, count(*) FROM read_csv('*.csv') GROUP BY tariff";
+        assertThatThrownBy(() -> scan(checked(query))).hasMessageContaining("1.10");
+        Source whole = checked(query + " USING SAMPLE 100 PERCENT (bernoulli)");
+        ExpectedToFail.because(
+                "its grouping is not looked for",
+                () -> assertThatThrownBy(() -> scan(whole)).hasMessageContaining("1.10"));
     }
 
     /** The first source of a query, as admission leaves it. */
