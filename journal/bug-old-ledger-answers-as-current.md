@@ -19,3 +19,5 @@ just started. An old ledger is shown from then until the look ends. With 5 s for
 **Left.** [A ledger that cannot see its warehouse](ledger-limits.md#an-old-ledger-that-cannot-see-its-warehouse-shows-what-it-has).
 
 **Test.** `OldLedgerTest`.
+
+The shorter look at a new leader has no test of its own: `status` went wrong in only 2 to 3% of calls, and the tester's script is all that showed it.

@@ -18,3 +18,5 @@ The record is no entry of the logbook, so that it needs no new format and holds 
 **Left.** [A warehouse that took no writes meanwhile](ledger-limits.md#a-recovery-from-a-former-leaders-log-publishes-a-cancelled-run).
 
 **Tests.** `FormerLeadersLogTest.aRunThatTheLostMajorityCancelledIsNotPublished`, `CustodyTest.runThatWasCancelledDoesNotGoOnInAnOlderLedger`.
+
+That test once tried `recover` until it passed. It now waits for the coordinator and requires the first `recover` to pass, which an independent checker (a model) found as strict.
