@@ -74,7 +74,7 @@ final class Closing {
         return field.get(target);
     }
 
-    private static Object call(Object target, String name) throws ReflectiveOperationException {
+    static Object call(Object target, String name) throws ReflectiveOperationException {
         Method method = target.getClass().getDeclaredMethod(name);
         method.setAccessible(true);
         return method.invoke(target);

@@ -25,6 +25,9 @@ final class Joining {
     /** Members that are started together come up some seconds apart. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    /** Longer than a leader waits for a newcomer. */
+    private static final Duration LONGEST_FILLING = Duration.ofSeconds(25);
+
     static final Duration BETWEEN_ROLL_CALLS = Duration.ofSeconds(1);
 
     private static final Standing VOTING = new Standing(Phase.VOTING, "");
@@ -33,8 +36,10 @@ final class Joining {
     private final RaftNode node;
     private final PeerLinks links;
     private final Set<Member> known;
+    private final ElectionBrake brake;
     private final long startedNanos = System.nanoTime();
     private long nextRollCallNanos = System.nanoTime();
+    private long filledByNanos = System.nanoTime();
     private long catchUpIndex = -1;
     private @Nullable Report better;
 
@@ -43,6 +48,7 @@ final class Joining {
         this.node = node;
         this.links = links;
         this.known = known;
+        brake = node.newElectionBrake();
     }
 
     /** Present if this member's log is of no use, and it must start again, empty, among that one's members. */
@@ -53,6 +59,7 @@ final class Joining {
     /** Blocks for at most one round of questions. */
     Standing step(boolean forced) {
         if (node.gate().isOpen()) {
+            brake.set(isFillingAsNewcomer());
             callTheRoll();
             return node.hasApplied(catchUpIndex) ? VOTING : CATCHING_UP;
         }
@@ -98,6 +105,12 @@ final class Joining {
         };
     }
 
+    /** What it is sent does not name it a member yet, and the library would close its server if it stood for election. */
+    private boolean isFillingAsNewcomer() {
+        return System.nanoTime() - filledByNanos < 0
+                && !(node.hasApplied(catchUpIndex) && node.members().contains(node.self()));
+    }
+
     /** A member with an empty folder may not know of this one, and an absentee must learn that it is one. */
     private void callTheRoll() {
         if (System.nanoTime() - nextRollCallNanos >= 0) {
@@ -114,6 +127,9 @@ final class Joining {
             better = leader;
         } else {
             catchUpIndex = leader.lastIndex();
+            if (!leader.members().contains(own.member())) {
+                filledByNanos = System.nanoTime() + LONGEST_FILLING.toNanos();
+            }
             node.gate().open();
         }
         return CATCHING_UP;

@@ -113,6 +113,10 @@ final class RaftNode implements AutoCloseable {
         return founder;
     }
 
+    Member self() {
+        return self;
+    }
+
     Gate gate() {
         return gate;
     }
@@ -168,6 +172,10 @@ final class RaftNode implements AutoCloseable {
             LOG.info("Coordinator {} now waits up to {} ms for the others", self.id(), millis);
             RatisSettings.setLongestTimeout(division.properties(), millis);
         }
+    }
+
+    ElectionBrake newElectionBrake() {
+        return new ElectionBrake(division);
     }
 
     int longestTimeoutMillis() {

@@ -210,6 +210,44 @@ class RestartTest {
         assertThat(cluster.leader().members()).isEqualTo(cluster.members);
     }
 
+    /** A snapshot has the members of its time, which the newcomer is not among. */
+    @Test
+    void newcomerOutlastsASilenceAfterItsSnapshot() throws Exception {
+        for (int i = 0; i < 520; i++) {
+            cluster.commit(new Command.NoOp());
+        }
+        List<Member> former = List.copyOf(cluster.members);
+        Member fresh = TestCluster.newMember("c3");
+        cluster.members.removeIf(member -> member.id().equals(first));
+        cluster.members.add(fresh);
+        cluster.start("c3");
+        RaftNode newcomer = cluster.running.get("c3").node();
+        var replaced = cluster.leader().replace(first, fresh);
+        while (newcomer.members().contains(fresh) && !replaced.isDone()) {
+            Thread.onSpinWait();
+        }
+        Absentees unheard = newcomer.gate().absentees();
+        unheard.add(List.of(leader, first, second));
+        Thread.sleep(1500);
+        assertThat(newcomer.isAlive()).isTrue();
+
+        former.forEach(member ->
+                unheard.saw(new Report(member, false, true, -1, -1, List.of(), List.of(), List.of(), List.of())));
+        // As a client does, since a busy machine can change the leader.
+        cluster.await(
+                "the replacement",
+                () -> cluster.leader()
+                        .replace(first, fresh)
+                        .handle((_, failure) -> failure == null)
+                        .join());
+        cluster.stop(first);
+        cluster.assertSeriesEverywhere(Map.of("early", 1L));
+        cluster.stop(leader, second);
+        cluster.await(
+                "it stands for election",
+                () -> cluster.running.get("c3").leaderId().isEmpty());
+    }
+
     @Test
     void memberThatIsStartedWithAWrongAddressOfAnotherGoesByItsLog() throws Exception {
         cluster.stop(first);
