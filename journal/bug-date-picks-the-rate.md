@@ -13,7 +13,10 @@ the times of a day that only that night names, or is unchanged after it was new 
 To take any dated source for the events: a card of rates that are valid from the 4th refused the readings of the 5th. So a dated source must be twice as large as what differs beside it,
 and, unless that has under 16 rows, the largest and have an id.
 
-**What is left.** Events without a time of their day pass until they have been new on two nights. A list of contracts at each day's rate gives the same bytes, and is due again.
+**Guessed wrongly.** The first form compared each run with the one before. Runs for two regions in turn made the customers look new every night, and `--again` never settled that, as a second tester showed.
+Now each run must be for another date and choose alike, and none may have been given `--again`.
+
+**What is left.** Events without a time of their day pass until they have been new on two nights, and in a series with two runs for one date, or an `--again`. A list of contracts at each day's rate gives the same bytes, and is due again.
 
 **Cost.** One `--again` for fees at the day's rate, or billing cycles beside a check of the customers, on a list that is dated the first run's day. None if two such nights are published.
 

@@ -48,6 +48,7 @@ final class SecondBills {
     private final Map<Boolean, Boolean> unknownIsUsual = new HashMap<>();
 
     private final Map<String, Boolean> newEveryNight = new HashMap<>();
+    private final Map<String, Boolean> newOnEveryDate = new HashMap<>();
 
     SecondBills(Run run, Set<String> series, PublishedRuns published) {
         this.run = run;
@@ -212,7 +213,7 @@ final class SecondBills {
         BiPredicate<Rival, Rival> alike = (one, two) -> Resemblance.of(one.night, two.night)
                 .flatMap(theirs -> theirs.staleEvents(_ -> false))
                 .isPresent();
-        return rows.staleEvents(this::wasNewEveryNight)
+        return rows.staleEvents(this::wasNewOnEveryDate)
                 .filter(source -> !isDue(
                         rival,
                         precedents(rival, theirs -> theirs.isOfOneKind() && !theirs.hasOtherRowsIn(source)),
@@ -251,20 +252,34 @@ final class SecondBills {
                         .isPresent();
     }
 
-    /** Of the runs that stand and have a source of this name, if there are two. */
     private boolean wasNewEveryNight(String source) {
-        return newEveryNight.computeIfAbsent(source, _ -> {
-            List<Night> nights = history.stream()
-                    .filter(other -> published.replacementOf(other.run.key()).isEmpty())
-                    .map(Rival::night)
-                    .filter(other -> other.sources().stream().map(Billed::name).anyMatch(source::equals))
-                    .toList();
-            return nights.size() > 1
-                    && IntStream.range(1, nights.size())
-                            .allMatch(index -> Resemblance.of(nights.get(index - 1), nights.get(index))
-                                    .filter(rows -> rows.hasOtherRowsIn(source))
-                                    .isPresent());
-        });
+        return newEveryNight.computeIfAbsent(source, _ -> holdsNightAfterNight(source, rows -> rows.hasOtherRowsIn(source)));
+    }
+
+    /** Runs for two regions in turn have other customers each time. Once a run is given --again, nothing is concluded. */
+    private boolean wasNewOnEveryDate(String source) {
+        return newOnEveryDate.computeIfAbsent(
+                source,
+                _ -> holdsNightAfterNight(source, rows -> rows.hasTheNextEventsIn(source))
+                        && standingWith(source).stream().noneMatch(Night::mayOverlap));
+    }
+
+    /** Of the runs that stand and have a source of this name, if there are two. */
+    private boolean holdsNightAfterNight(String source, Predicate<Resemblance> test) {
+        List<Night> nights = standingWith(source);
+        return nights.size() > 1
+                && IntStream.range(1, nights.size())
+                        .allMatch(index -> Resemblance.of(nights.get(index - 1), nights.get(index))
+                                .filter(test)
+                                .isPresent());
+    }
+
+    private List<Night> standingWith(String source) {
+        return history.stream()
+                .filter(other -> published.replacementOf(other.run.key()).isEmpty())
+                .map(Rival::night)
+                .filter(other -> other.sources().stream().map(Billed::name).anyMatch(source::equals))
+                .toList();
     }
 
     /** Whether every way to its numbers passes a table of that run, which it has really read. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.nights.Office.events;
 import static reckon.acceptance.nights.Office.numbered;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -111,6 +112,36 @@ class PickedRowsTest {
             office.publish(day == 5 ? "first" : "earlier", sql, "variables", day(day));
         }
         office.assertBilled(sql, "variables", day(6));
+    }
+
+    @Test
+    void customersAreNotNewEveryNightForBeingBilledRegionByRegion() {
+        String sql = billing("""
+                SELECT id, used FROM 'meters.parquet' JOIN 'customers.parquet' USING (customer)
+                WHERE day = $day AND entity = getvariable('region')""");
+        office.writeCustomers(80, "1.5");
+        for (int day = 4; day <= 5; day++) {
+            office.write(
+                    "meters.parquet",
+                    "SELECT range AS id, range %% 80 AS customer, DATE '2027-01-0%d' AS day, range * %<d.5 AS used FROM range(400)".formatted(day));
+            for (String region : List.of("E0", "E1")) {
+                office.publish(region + day, sql, "variables", Map.of("day", "2027-01-0" + day, "region", region));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 4000})
+    void ratesOfTheNextDayMakeNoOtherNightOfAMonthsOrders(int customers) {
+        String sql = billing("""
+                SELECT id, weight * rate, $day AS issued, getvariable('month') AS month
+                FROM 'orders.parquet' JOIN 'rates.parquet' USING (customer)""");
+        String rates = "SELECT range AS customer, DATE '2027-01-0%d' AS quoted, range + %<d.5 AS rate FROM range(%d)";
+        office.write("orders.parquet", "SELECT range AS id, range % 40 AS customer, 1.5 AS weight FROM range(60)");
+        office.write("rates.parquet", rates.formatted(4, customers));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04", "month", "2027-01"));
+        office.write("rates.parquet", rates.formatted(5, customers));
+        office.assertBilled(sql, "variables", Map.of("day", "2027-01-05", "month", "2027-01"));
     }
 
     @Test

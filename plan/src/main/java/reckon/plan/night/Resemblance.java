@@ -154,14 +154,15 @@ public final class Resemblance {
                         && own.stream().noneMatch(match -> match.likeness == Likeness.OTHER));
     }
 
-    /** A month that both name does not make them one night. */
+    /** A month that both name does not make them one night. Rates may be dated each day too, and so may an export. */
     private boolean areReadingsOfTwoDays() {
-        return night.daysUnlike(other).stream()
-                .filter(day -> night.sharesOnlyTheMonthOf(day, other))
-                .anyMatch(day -> other.daysUnlike(night).stream()
-                        .anyMatch(othersDay -> own.stream()
-                                .anyMatch(match -> !match.likeness.isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
-                                        && match.pair.isDatedApart(day, othersDay))));
+        SourcePair readings = deciding.pair;
+        return !likeness().isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
+                && readings.hasANewIdOrTime()
+                && !readings.keepsLookedUpKeys()
+                && night.daysUnlike(other).stream()
+                        .filter(day -> night.sharesOnlyTheMonthOf(day, other))
+                        .anyMatch(day -> other.daysUnlike(night).stream().anyMatch(its -> readings.isDatedApart(day, its)));
     }
 
     /**
@@ -184,6 +185,15 @@ public final class Resemblance {
                                 && wasNewEveryNight.test(events.pair.own().name())))
                 .map(events -> events.pair.own().name())
                 .findFirst();
+    }
+
+    /** Whether the two are for other periods, and chose alike among rows of this source that all have other ids. */
+    public boolean hasTheNextEventsIn(String source) {
+        return night.isForAnotherPeriodThan(other)
+                && own.stream()
+                        .anyMatch(match -> match.pair.own().name().equals(source)
+                                && match.likeness == Likeness.OTHER
+                                && isChosenAlike(match));
     }
 
     private boolean isChosenAlike(Match match) {
