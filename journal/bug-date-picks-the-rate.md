@@ -18,6 +18,7 @@ Now each run must be for another date and choose alike, and none may have been g
 
 **What is left.** Events without a time of their day pass until they have been new on two nights, and in a series with two runs for one date, or an `--again`. A list of contracts at each day's rate gives the same bytes, and is due again.
 
-**Cost.** One `--again` for fees at the day's rate, or billing cycles beside a check of the customers, on a list that is dated the first run's day. None if two such nights are published.
+**Cost.** One `--again` for fees at the day's rate, or billing cycles beside a check of the customers, on a list that is dated the first run's day, and for readings beside such a larger list of prices. None if two such nights are published.
+That `--again` ends this test for the pipeline: while it held for one list only, a weekly one was refused every Tuesday.
 
 **Test.** `PickedRowsTest.aDateThatPicksTheDaysRateMakesNoOtherNightOfYesterdaysEvents`, and the tests after it.

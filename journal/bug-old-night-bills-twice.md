@@ -18,4 +18,4 @@
 
 **What is left.** Only the last 64 such runs are compared, and of a table over 64 MiB only the times. To lift either limit would make every commit read all of the old tables; that was not built.
 
-**Test.** `KnownFormerNightsTest.aNightIsStillADoubtAfter35Days`; the other two there are expected to fail.
+**Test.** `KnownFormerNightsTest.aNightIsStillADoubtAfter35Days`; the two limits are expected to fail there. Its pipeline now reads a variable, since only a key with another value lets the 63 later runs pass without their tables.

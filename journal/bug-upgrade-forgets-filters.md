@@ -12,4 +12,4 @@
 
 **Cost.** One `--again` after the upgrade, if a pipeline picks its day after a dedup from files that overlap with those of a single earlier night.
 
-**Test.** `SecondBillsTest.aFileOfANightWithoutFiltersIsKnownUnderAnotherDate`, `aNightWithoutBoundsIsKnownUnderALaterEndButNotUnderAWindow`.
+**Test.** `SecondBillsTest.aFileOfANightWithoutFiltersIsKnownUnderAnotherDate`, `aNightWithoutBoundsIsKnownUnderALaterEndButNotUnderAWindow`. What is left is expected to fail in `KnownFormerNightsTest`.

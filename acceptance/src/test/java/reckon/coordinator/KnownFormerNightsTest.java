@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -26,10 +27,14 @@ import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.night.Billed;
 import reckon.plan.night.Night;
+import reckon.plan.night.Resemblance;
+import reckon.plan.night.RowSample;
+import reckon.plan.night.Sketch;
 import reckon.sql.Sql;
 
-/** The known issues of the guard for nights of release 0.2.0, which kept no sample. */
+/** The known issues of the guard for nights of earlier releases. */
 class KnownFormerNightsTest {
     @TempDir
     Path folder;
@@ -54,6 +59,41 @@ class KnownFormerNightsTest {
         ExpectedToFail.because(
                 "of a table over 64 MiB only the times are compared",
                 () -> assertThat(large).isNotEqualTo(Likeness.OTHER));
+    }
+
+    @Test
+    void aNightOfRelease060IsKnownUnderALaterEndBesideAnotherConstant() {
+        String none = Night.hashOf(List.of());
+        Night monday = filtered(Map.of("all", "a", "unsampled", "a"));
+        Function<String, Resemblance> later = rest -> Resemblance.of(
+                        filtered(Map.of(
+                                "all", "b", "unsampled", "b", "bounds", new Night.Bounds(none, "b", rest, none, none))),
+                        monday)
+                .orElseThrow();
+        assertThat(later.apply(none).outweighsVariables()).isTrue();
+        ExpectedToFail.because(
+                "it has one hash for the bound and the constant",
+                () -> assertThat(later.apply("status").outweighsVariables()).isTrue());
+    }
+
+    private static Night filtered(Map<String, Object> filters) {
+        Sketch rows = new Sketch(Long.MAX_VALUE, List.of(1L, 2L, 3L));
+        RowSample sample =
+                new RowSample(rows, new TreeMap<>(), new TreeMap<>(), null, new RowSample.Passed(3, true, rows));
+        Billed events = new Billed(0, List.of(0), "a.csv", List.of(), "", "", "", null, List.of(), null, sample);
+        return Json.TEXT.convertValue(
+                Map.of(
+                        "mayOverlap",
+                        false,
+                        "variables",
+                        Map.of(),
+                        "selection",
+                        "",
+                        "filters",
+                        filters,
+                        "sources",
+                        List.of(events)),
+                Night.class);
     }
 
     private String twinAfter(int days, int nights) {

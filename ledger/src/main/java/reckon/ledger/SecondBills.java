@@ -214,10 +214,7 @@ final class SecondBills {
                 .flatMap(theirs -> theirs.staleEvents(_ -> false))
                 .isPresent();
         return rows.staleEvents(this::wasNewOnEveryDate)
-                .filter(source -> !isDue(
-                        rival,
-                        precedents(rival, theirs -> theirs.isOfOneKind() && !theirs.hasOtherRowsIn(source)),
-                        alike))
+                .filter(_ -> !isDue(rival, precedents(rival, Resemblance::isOfOneKind), alike))
                 .map(_ -> Sign.STALE_EVENTS);
     }
 
@@ -253,7 +250,8 @@ final class SecondBills {
     }
 
     private boolean wasNewEveryNight(String source) {
-        return newEveryNight.computeIfAbsent(source, _ -> holdsNightAfterNight(source, rows -> rows.hasOtherRowsIn(source)));
+        return newEveryNight.computeIfAbsent(
+                source, _ -> holdsNightAfterNight(source, rows -> rows.hasOtherRowsIn(source)));
     }
 
     /** Runs for two regions in turn have other customers each time. Once a run is given --again, nothing is concluded. */

@@ -123,7 +123,8 @@ class PickedRowsTest {
         for (int day = 4; day <= 5; day++) {
             office.write(
                     "meters.parquet",
-                    "SELECT range AS id, range %% 80 AS customer, DATE '2027-01-0%d' AS day, range * %<d.5 AS used FROM range(400)".formatted(day));
+                    "SELECT range AS id, range %% 80 AS customer, DATE '2027-01-0%d' AS day, range * %<d.5 AS used FROM range(400)"
+                            .formatted(day));
             for (String region : List.of("E0", "E1")) {
                 office.publish(region + day, sql, "variables", Map.of("day", "2027-01-0" + day, "region", region));
             }
@@ -142,6 +143,42 @@ class PickedRowsTest {
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04", "month", "2027-01"));
         office.write("rates.parquet", rates.formatted(5, customers));
         office.assertBilled(sql, "variables", Map.of("day", "2027-01-05", "month", "2027-01"));
+    }
+
+    @Test
+    void filtersThatExcludeEachOtherPickNoOtherEventsOfRatesOrOfChangedRows() {
+        String priced = "FROM 'rates.parquet' WHERE rate IS NULL;"
+                + billing(
+                        "SELECT id, rate, $day FROM 'events.parquet' JOIN 'rates.parquet' USING (customer) WHERE version = 0");
+        office.write("events.parquet", events(0, 100));
+        office.write("rates.parquet", """
+                SELECT range AS rate_id, range % 200 AS customer, range // 200 AS version, 1.5 AS rate,
+                    DATE '2027-01-04' AS exported FROM range(400)""");
+        office.publish("first", priced, "variables", day(4));
+        office.assertBilled(priced.replace("version = 0", "version = 1"), "variables", day(4));
+        String open = (CHECK + billing("FROM 'events.parquet' WHERE status = 'open'")).replace("$own", "$own-b");
+        String export = "SELECT range AS id, if(range < 300, '%s', 'void') AS status FROM range(1000)";
+        office.write("events.parquet", export.formatted("open"));
+        office.publish("open", open);
+        office.write("events.parquet", export.formatted("done"));
+        assertThat(office.refusal("done", open.replace("open", "done"))).contains("already billed");
+    }
+
+    @Test
+    void readingsBesideALargerPriceListOfEachMondayNeedAgainOnce() {
+        String sql = billing("""
+                SELECT id, rate FROM 'meters.parquet' JOIN 'prices.parquet' ON used >= band AND used < band + 1 WHERE day = $day""");
+        for (int day : new int[] {1, 2, 8, 9}) {
+            office.write(
+                    "meters.parquet",
+                    "SELECT range AS id, DATE '2027-01-0%d' AS day, range + 0.%<d AS used FROM range(50)"
+                            .formatted(day));
+            office.write(
+                    "prices.parquet",
+                    "SELECT range + %d000 AS price, range * 1.0 AS band, 1.5 AS rate, DATE '2027-01-0%<d' AS since FROM range(200)"
+                            .formatted(day < 8 ? 1 : 8));
+            office.publish("night" + day, sql, "variables", day(day), "again", day == 2);
+        }
     }
 
     @Test

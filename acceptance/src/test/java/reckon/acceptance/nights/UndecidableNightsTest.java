@@ -247,6 +247,19 @@ class UndecidableNightsTest {
     }
 
     @Test
+    void feesThatAreDatedTheDayBeforeRun() {
+        String sql = numbered("SELECT id, amount, getvariable('day') AS day FROM 'fees.parquet'");
+        String fees = "SELECT range AS id, range * 1.5 AS amount, DATE '2027-01-0%d' AS stored FROM range(100)";
+        office.write("fees.parquet", fees.formatted(3));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.write("fees.parquet", fees.formatted(4));
+        JsonNode next = office.submit("second", sql, "variables", Map.of("day", "2027-01-05"));
+        ExpectedToFail.because(
+                "they look like a resend with a new date of export",
+                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
+    }
+
+    @Test
     void oneSecondBillUnderTwoLabelsLetsNoLaterNightThroughUnderThem() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('by') AS operator");
         office.deliver(0);

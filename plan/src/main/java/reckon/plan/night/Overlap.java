@@ -25,6 +25,10 @@ record Overlap(int shared, int compared, boolean exact) {
         return 2 * shared > compared && (exact || shared >= LEAST_EVIDENCE);
     }
 
+    boolean isAll() {
+        return isSome() && shared == compared;
+    }
+
     boolean isLittle() {
         return 2 * shared <= compared && compared >= (exact ? 1 : LEAST_EVIDENCE);
     }

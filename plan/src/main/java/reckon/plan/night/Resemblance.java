@@ -48,9 +48,12 @@ public final class Resemblance {
         deciding = decide(asReferenceTable(own.getFirst()), asReferenceTable(others.getFirst()));
     }
 
-    /** A source that another looks up may be versions of the rates, unless it is dated the night's day. */
+    /** A source may be versions of the rates if another is dated the night's day, or looks up a few of its rows by a key. */
     private boolean areApart(Billed source, Billed former) {
-        return night.picksApart(source, other, former) && (source.lookedUpBy() == null || isDated(source));
+        return night.picksApart(source, other, former)
+                && (source.lookedUpBy() == null
+                        || (isDated(source) && source.sample().hasManyRowsPerKey()))
+                && night.sources().stream().noneMatch(beside -> beside.source() != source.source() && isDated(beside));
     }
 
     /** Empty if one of them bills from no source. */
@@ -162,7 +165,8 @@ public final class Resemblance {
                 && !readings.keepsLookedUpKeys()
                 && night.daysUnlike(other).stream()
                         .filter(day -> night.sharesOnlyTheMonthOf(day, other))
-                        .anyMatch(day -> other.daysUnlike(night).stream().anyMatch(its -> readings.isDatedApart(day, its)));
+                        .anyMatch(day ->
+                                other.daysUnlike(night).stream().anyMatch(its -> readings.isDatedApart(day, its)));
     }
 
     /**

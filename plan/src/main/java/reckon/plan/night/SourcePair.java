@@ -29,7 +29,7 @@ record SourcePair(Billed own, Billed other, boolean sameSelection, boolean apart
         if (picksOtherIdsUnseen()) {
             return Likeness.OTHER;
         }
-        if (sharesMost() && !picksOtherRows()) {
+        if ((wholeRows().isMost() || own.filesSharedWith(other).isMost()) && !picksOtherRows()) {
             return Likeness.SAME;
         }
         if (own.name().equals(other.name()) && hasRenamedIds()) {
@@ -38,13 +38,13 @@ record SourcePair(Billed own, Billed other, boolean sameSelection, boolean apart
         return own.isKindOf(other) ? ofOtherBytes() : Likeness.UNRELATED;
     }
 
-    private boolean sharesMost() {
-        return wholeRows().isMost() || own.filesSharedWith(other).isMost();
-    }
-
-    /** Other rows of the same input have other ids, if each row has its own. */
+    /** Other rows of the very same files have other ids, if each row has its own. */
     boolean picksOtherIdsUnseen() {
-        return apart && sharesMost() && ours().hasAUniqueId() && theirs().hasAUniqueId();
+        return apart
+                && own.filesSharedWith(other).isAll()
+                && (wholeRows().isAll() || !wholeRows().isKnown())
+                && ours().hasAUniqueId()
+                && theirs().hasAUniqueId();
     }
 
     private Likeness ofOtherBytes() {
