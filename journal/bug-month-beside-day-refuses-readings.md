@@ -13,6 +13,6 @@ unchanged, so must the precedent's be. That holds for every precedent, such as r
 **What lost.** To ignore a month beside a day: a month's correction under a new date of the run would pass. One time for all rows may be that of an export, so such readings still need `--again` once.
 
 **Guessed wrongly.** The first form took any source that is dated each run's day for readings. A second tester billed a month's orders twice beside the next day's rates, and its correction under a new date of export.
-Now it must be the source that decides, no reference table, and have no other time that stays. A correction of all amounts whose only date is that of the run still looks just like readings, and passes.
+Now it must be the source that decides, no reference table, and have no other time that stays. A correction of all amounts whose only date is that of the run still looks just like readings, and passes, where 0.7.0 refused both. It is expected to fail in `UndecidableNightsTest`.
 
 **Test.** `PickedRowsTest.ratesOfTheNextDayMakeNoOtherNightOfAMonthsOrders`, `LabelsTest.readingsRunBesideAVariableForTheMonthAndYesterdaysBesideNewRatesDoNot`, `aMonthsCorrectionIsNoOtherNightForItsDateOfExport`.

@@ -260,6 +260,22 @@ class UndecidableNightsTest {
     }
 
     @Test
+    void aMonthsCorrectionIsRefusedThoughItsOnlyDateIsThatOfTheRun() {
+        String sql = numbered("""
+                SELECT id, amount * rate AS due, getvariable('day') AS issued, getvariable('month') AS month
+                FROM 'orders.parquet' JOIN 'customers.parquet' USING (customer)""");
+        String orders =
+                "SELECT range AS id, range %% 40 AS customer, DATE '2027-01-0%d' AS exported, range * %<d.5 AS amount FROM range(300)";
+        office.writeCustomers(40, "1.5");
+        office.write("orders.parquet", orders.formatted(4));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04", "month", "2027-01"));
+        office.write("orders.parquet", orders.formatted(5));
+        isBilledAgain(
+                "it passes for the next day's readings",
+                office.submit("second", sql, "variables", Map.of("day", "2027-01-05", "month", "2027-01")));
+    }
+
+    @Test
     void oneSecondBillUnderTwoLabelsLetsNoLaterNightThroughUnderThem() {
         String sql = BILLING.replace("AS amount", "AS amount, getvariable('by') AS operator");
         office.deliver(0);
