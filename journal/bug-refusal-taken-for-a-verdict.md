@@ -15,4 +15,4 @@
 The same mistake made a refused entry of the logbook a damaged one, which a recovery would have passed over. It is now a failure of the warehouse.
 A refused manifest is not, since one archived night would then stop all later ones.
 
-**Tests.** `RefusedWritesTest.aRefusalThatPassesFailsNoRun`, `.leaderThatMayNotRetireARunNamesTheProblem`, `CustodyOnEachStoreTest.aRecordThatTheStoreRefusesIsNotDamaged`.
+**Tests.** `RefusedWritesTest.aRefusalThatPassesFailsNoRun`, `.leaderThatMayNotRetireARunNamesTheProblemAndHoldsASubmission`, `CustodyOnEachStoreTest.aRecordThatTheStoreRefusesIsNotDamaged`.

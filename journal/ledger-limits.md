@@ -11,7 +11,7 @@ and a published run whose files are lost a moment later leaves the same gap. `Lo
 
 ## A commit of 0.3.0 that 0.4.0 judges otherwise, and whose outcome nothing shows
 
-[Every other commit is decided](bug-unknown-commit-of-a-former-leader.md). Release 0.4.0 judged the entries of 0.3.0 anew, and its start leaves no mark in the log. Take the stored log
+[Every other commit is decided](bug-unknown-commit-of-a-former-leader.md). Release 0.4.0 judged the entries of 0.3.0 anew, and its start leaves only a new term in the log, as a restart of 0.3.0 does. Take the stored log
 of 0.3.0 up to the commit of `feb-01`. The build of 0.3.0 commits that night, and its client holds the numbers 13 to 15. The build of 0.4.0, given the same bytes, refuses it as a second
 bill. Freeing the numbers repeats them in the first case, and publishing the run breaks the word of the second. So the run fails and its numbers stay used, which is a gap. `UnknownVerdictTest`.
 

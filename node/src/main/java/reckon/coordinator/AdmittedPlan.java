@@ -22,7 +22,7 @@ record AdmittedPlan(
         List<String> covers,
         SortedMap<String, List<String>> numberedColumns) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
-    private static final StoredFormat FORMAT = new StoredFormat(4);
+    private static final StoredFormat FORMAT = new StoredFormat(5);
 
     private static final int FIRST_WITH_REQUEST = 2;
 
