@@ -28,7 +28,10 @@ that is matched with nothing but itself: not joined, compared, united or passed 
 
 **Cost.** A task reports up to 1,000 usual and 1,000 odd spellings. Beyond that an odd one still fails the run, and does so at its end. A column with so many values is seldom watched, since its sample shows amounts.
 
-## What stays
+## A statement that runs whole merged codes
 
-An independent tester (a model) found that a statement which runs whole still merges `1.1` and `1.10`: nothing looks for its grouping. Watching every column that it reads would refuse plain sums.
-Following grouped columns through DuckDB's plan, as `OrderedTexts` does for ordered ones, passed its tests in a first attempt for plain keys of groups, but is not part of this release. `KnownInputIssuesTest` expects it to fail.
+**Found by** an independent tester (a model): with `USING SAMPLE`, `1.1` and `1.10` were one group. **Cause.** Nothing looked for the keys of such a statement.
+
+**Fix.** `OrderedTexts.keysIn` follows plain columns to the groups, partitions and distinct values of DuckDB's plan. Watching every column that it reads would have refused plain sums.
+
+**What stays.** Its joins, comparisons and computed keys are not followed, which was not tried. `KnownInputIssuesTest.aSecondSpellingFailsAStatementThatRunsWhole` has both.

@@ -376,12 +376,20 @@ class KnownInputIssuesTest {
         for (int depot = 10; depot < 50; depot++) {
             write(depot + ".csv", "id,tariff/" + depot + "," + (depot == 11 ? "1.10" : "1.1") + "/");
         }
-        String query = "SELECT tariff, count(*) FROM read_csv('*.csv') GROUP BY tariff";
-        assertThatThrownBy(() -> scan(checked(query))).hasMessageContaining("1.10");
-        Source whole = checked(query + " USING SAMPLE 100 PERCENT (bernoulli)");
+        String sampled = " FROM read_csv('*.csv') USING SAMPLE 100 PERCENT (bernoulli)";
+        for (String keyed :
+                List.of("DISTINCT tariff", "count(DISTINCT tariff)", "sum(id) OVER (PARTITION BY tariff)")) {
+            assertThatThrownBy(() -> scan(checked("SELECT " + keyed + sampled)), keyed)
+                    .hasMessageContaining("1.10");
+        }
+        String grouped = "SELECT %s FROM read_csv('*.csv') GROUP BY %s USING SAMPLE 100 PERCENT (bernoulli)";
+        assertThatThrownBy(() -> scan(checked(grouped.formatted("count(*)", "tariff"))))
+                .hasMessageContaining("1.10");
+        assertThat(scan(checked(grouped.formatted("sum(tariff)", "id")))).isEqualTo(40);
+        Source compared = checked("SELECT tariff = 1.1" + sampled);
         ExpectedToFail.because(
-                "its grouping is not looked for",
-                () -> assertThatThrownBy(() -> scan(whole)).hasMessageContaining("1.10"));
+                "only its groups are looked for, not its comparisons",
+                () -> assertThatThrownBy(() -> scan(compared)).hasMessageContaining("1.10"));
     }
 
     /** The first source of a query, as admission leaves it. */

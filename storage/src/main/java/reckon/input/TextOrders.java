@@ -57,6 +57,8 @@ final class TextOrders {
     private BiConsumer<Reason, String> met = (_, _) -> {};
 
     private final Set<Reason> mingled = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Reason> matchedOpenly = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Reason> inWholeStatements = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** @param reasons by a source's index and a column's name, why it is text though it holds numbers */
     TextOrders(BiFunction<Integer, String, Optional<Reason>> reasons) {
@@ -80,6 +82,10 @@ final class TextOrders {
             for (Rel rel : step.body().operators().toList().reversed()) {
                 follow(rel);
                 besideOthers(rel).flatMap(this::reasonsOf).forEach(mingled::add);
+                matched(rel).flatMap(this::reasonsOf).forEach(matchedOpenly::add);
+                if (rel instanceof Rel.Opaque opaque) {
+                    heldBy(opaque).map(held::get).forEach(inWholeStatements::add);
+                }
                 refuse(
                         ordered(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt != Doubt.CODES),
                         step,
@@ -93,7 +99,9 @@ final class TextOrders {
                         step,
                         "compare a value with texts that spell it in another way");
                 refuse(
-                        matched(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt == Doubt.CODES),
+                        Stream.concat(matched(rel), keysOfWhole(rel))
+                                .flatMap(this::reasonsOf)
+                                .filter(reason -> reason.doubt == Doubt.CODES),
                         step,
                         "take two codes for one number");
             }
@@ -102,7 +110,7 @@ final class TextOrders {
 
     /** After a walk, whether that column's values may meet others than its own. */
     boolean meetsOtherValues(Reason reason) {
-        return mingled.contains(reason);
+        return mingled.contains(reason) || (matchedOpenly.contains(reason) && inWholeStatements.contains(reason));
     }
 
     /** The values that are compared with others, or put in one column with them. */
@@ -118,7 +126,6 @@ final class TextOrders {
             case Rel.Project project ->
                 project.assignments().stream().map(Assignment::value).filter(value -> !(value instanceof Expr.Ref));
             case Rel.Unnest unnest -> unnest.lists().stream().map(Assignment::value);
-            case Rel.Opaque opaque -> heldBy(opaque).map(Column::ref);
             default -> Stream.empty();
         };
         return Stream.concat(
@@ -220,6 +227,12 @@ final class TextOrders {
         return opaque.tables().stream()
                 .flatMap(table -> table.columns().stream())
                 .filter(held::containsKey);
+    }
+
+    private Stream<Expr> keysOfWhole(Rel rel) {
+        return rel instanceof Rel.Opaque opaque && heldBy(opaque).findAny().isPresent()
+                ? OrderedTexts.keysIn(opaque).stream().map(Column::ref)
+                : Stream.empty();
     }
 
     private Stream<Expr> ordered(Rel rel) {
