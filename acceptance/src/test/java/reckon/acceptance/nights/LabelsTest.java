@@ -323,7 +323,7 @@ class LabelsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void readingsRunBesideAVariableForTheMonthAndYesterdaysBesideNewRatesDoNot(int daysLate) {
+    void readingsBesideAVariableForTheMonthNeedAgainOnceAndYesterdaysAreStillRefused(int daysLate) {
         String sql = numbered("""
                 SELECT id, amount * rate AS due, getvariable('day') AS billed_on, getvariable('by') AS month
                 FROM 'readings.parquet' JOIN 'customers.parquet' USING (customer)""");
@@ -331,7 +331,7 @@ class LabelsTest {
                 "SELECT range AS id, range %% 40 AS customer, DATE '2027-01-0%d' AS day, range * %<d.5 AS amount FROM range(300)";
         for (int day = 4; day <= 6; day++) {
             office.write("readings.parquet", readings.formatted(day - 2 * daysLate));
-            Object[] night = with(set("2027-01-0" + day, "2027-01"), "again", daysLate > 0 && day == 5);
+            Object[] night = with(set("2027-01-0" + day, "2027-01"), "again", day == 5);
             office.publish(day == 6 ? "first" : "night" + day, sql, night);
         }
         office.writeCustomers(40, "2.5");

@@ -260,7 +260,7 @@ class UndecidableNightsTest {
     }
 
     @Test
-    void aMonthsCorrectionIsRefusedThoughItsOnlyDateIsThatOfTheRun() {
+    void theNextDaysReadingsRunBesideAVariableForTheMonth() {
         String sql = numbered("""
                 SELECT id, amount * rate AS due, getvariable('day') AS issued, getvariable('month') AS month
                 FROM 'orders.parquet' JOIN 'customers.parquet' USING (customer)""");
@@ -270,9 +270,29 @@ class UndecidableNightsTest {
         office.write("orders.parquet", orders.formatted(4));
         office.publish("first", sql, "variables", Map.of("day", "2027-01-04", "month", "2027-01"));
         office.write("orders.parquet", orders.formatted(5));
-        isBilledAgain(
-                "it passes for the next day's readings",
-                office.submit("second", sql, "variables", Map.of("day", "2027-01-05", "month", "2027-01")));
+        JsonNode next = office.submit("second", sql, "variables", Map.of("day", "2027-01-05", "month", "2027-01"));
+        assertThat(next.path("error").asString("")).contains("already billed");
+        ExpectedToFail.because(
+                "they look just like a correction of the month",
+                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
+    }
+
+    @Test
+    void theSecondNightOfFeesMayReplaceAWrongOne() {
+        String sql = numbered("SELECT id, fee, getvariable('day') AS day FROM 'fees.parquet'");
+        String fees = "SELECT range + %d AS id, range / %d AS fee FROM range(200)";
+        office.write("fees.parquet", fees.formatted(0, 7));
+        office.publish("first", sql, "variables", Map.of("day", "2027-01-04"));
+        office.write("fees.parquet", fees.formatted(900, 3));
+        office.publish("wrong", sql, "variables", Map.of("day", "2027-01-15"));
+        office.write("fees.parquet", fees.formatted(0, 7));
+        Object[] mend = {"variables", Map.of("day", "2027-01-05"), "replaces", office.key("wrong"), "again", true};
+        JsonNode mended = office.submit("mended", sql, mend);
+        ExpectedToFail.because(
+                "no night has shown yet that they are due again",
+                () -> assertThat(mended.path("state").asString("")).isEqualTo("published"));
+        office.publish("third", sql, "variables", Map.of("day", "2027-01-06"), "again", true);
+        office.publish("mended", sql, mend);
     }
 
     @Test

@@ -2,7 +2,6 @@ package reckon.plan.night;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
-import java.time.YearMonth;
 import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
@@ -238,14 +237,6 @@ public record Night(
     /** The days that it names and the other night does not. */
     List<LocalDate> daysUnlike(Night other) {
         return days().filter(day -> other.days().noneMatch(day::equals)).toList();
-    }
-
-    /** Whether all the periods that both name are months in which the day lies. */
-    boolean sharesOnlyTheMonthOf(LocalDate day, Night other) {
-        return sharedVariables(other)
-                .filter(name -> hasValueOf(other, name))
-                .flatMap(name -> periodIn(name).stream())
-                .allMatch(YearMonth.from(day).toString()::equals);
     }
 
     /** The days that its variables name. */

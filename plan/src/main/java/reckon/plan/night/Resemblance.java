@@ -146,7 +146,7 @@ public final class Resemblance {
     public boolean outweighsVariables() {
         boolean otherDate = night.isForAnotherPeriodThan(other)
                 && other.isForAnotherPeriodThan(night)
-                && (!night.isForThePeriodOf(other) || areReadingsOfTwoDays());
+                && !night.isForThePeriodOf(other);
         boolean alike = hasEventsOfTheOtherDay()
                 || keepsItsLargestSource()
                 || (night.isForThePeriodOf(other) && rollsUpARunAgain())
@@ -155,18 +155,6 @@ public final class Resemblance {
                 || (alike
                         && !night.filtersOtherwiseThan(other)
                         && own.stream().noneMatch(match -> match.likeness == Likeness.OTHER));
-    }
-
-    /** A month that both name does not make them one night. Rates may be dated each day too, and so may an export. */
-    private boolean areReadingsOfTwoDays() {
-        SourcePair readings = deciding.pair;
-        return !likeness().isAtLeastAsAlikeAs(Likeness.SAME_VALUES)
-                && readings.hasANewIdOrTime()
-                && !readings.keepsLookedUpKeys()
-                && night.daysUnlike(other).stream()
-                        .filter(day -> night.sharesOnlyTheMonthOf(day, other))
-                        .anyMatch(day ->
-                                other.daysUnlike(night).stream().anyMatch(its -> readings.isDatedApart(day, its)));
     }
 
     /**

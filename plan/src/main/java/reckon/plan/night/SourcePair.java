@@ -94,14 +94,6 @@ record SourcePair(Billed own, Billed other, boolean sameSelection, boolean apart
         return ours().timesIn(day).stream().anyMatch(time -> column(time).isMost());
     }
 
-    /** Whether each has the times of its own day in one column: a date, or more times than an export has. */
-    boolean isDatedApart(LocalDate day, LocalDate othersDay) {
-        return ours().timesIn(day).stream()
-                .filter(theirs().timesIn(othersDay)::contains)
-                .anyMatch(time -> column(time).isNothing()
-                        && (RowSample.isDate(time) || ours().column(time).estimate() >= LEAST_KEYS));
-    }
-
     /** Whether it keeps the other's times in a column in which a third night had new ones. */
     boolean keepsTimesUnlike(SourcePair third) {
         return ours().times().stream()
