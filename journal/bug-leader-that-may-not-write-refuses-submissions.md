@@ -12,3 +12,5 @@ is full, if the leadership has gone round in vain, or after 25 s under one leade
 **Cost.** Where no coordinator can write, the first refusal comes after a round of the leadership, 45 s with three, and not at once.
 
 **Test.** `RefusedWritesTest.leaderThatMayNotRetireARunNamesTheProblemAndHoldsASubmission`.
+
+**Left.** A leader that may not even read the warehouse still refuses submissions until it hands over. No fix was tried. `RefusedWritesTest.leaderThatMayNotReadHoldsASubmission` is expected to fail.

@@ -17,3 +17,8 @@ A key that gains two columns at once is not noticed; each subset of the key woul
 
 **Test.** In `LeavingOutTest`: `rollingExportsWithNewRowsWithoutAKeyNeedAgainOnceEvenIfThatNightIsReplaced`, `againForANightThatIsRunAnewSaysNothingOfLaterNights` and `soIsARowThatWasBilledBeforeItsKeyGainedAColumn`. The last two were seen to fail before;
 of the first, the tester's script was.
+
+**What it cost.** Another tester (a model) found that a sound lookup by `IS NOT DISTINCT FROM` with `union_by_name` is now refused, once and at each late depot, if `(7, NULL)` is followed by `(7, 2)`. The plan does not know which
+earlier files lack a column. The second bill was worse, so the check stays, and `UndecidableLookupsTest` expects that case to fail.
+The same tester showed that a rerun with `--again` under the next day's date still counts as the user's word, as does a run that was replaced since, where 0.7.0 went on to refuse resent files.
+The first looks just like a rolling export, and the second was asked for by the tester before. Both stay, under the known issue for rows that were said to be new.

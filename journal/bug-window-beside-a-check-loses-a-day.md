@@ -14,7 +14,7 @@ Apart from that, `--replaces` of another date needs `--again` whenever a bound m
 that reads the id, and nights of earlier releases have its rows.
 
 **Guessed wrongly.** The first form took conditions on any source that another one joins. Rates that the date picks then passed for other events.
-So did another version of a dated price list, and rows whose status changed along with the filter, as a second tester showed. Under equal variables, the files must now be the very same, and no other source be dated the night's day.
+So did another version of a dated price list, and rows whose status changed along with the filter, as a second tester showed. Under equal variables, the files must now be the very same, and [be the only source](bug-other-version-of-prices-passes-for-other-events.md).
 
 **What is left.** Beside a check, windows that touch, as with `BETWEEN` on timestamps, need `--again` once. So does a join with unfiltered totals of the same file.
 

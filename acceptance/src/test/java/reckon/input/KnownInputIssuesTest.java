@@ -263,6 +263,21 @@ class KnownInputIssuesTest {
 
     @Test
     void unevenPartsThatAddUpAsEvenOnesDoAreNotTakenForThose() throws Exception {
+        Optional<Long> partBytes = partBytesOfAnUpload(1, List.of(6, 5, 7, 1));
+        ExpectedToFail.because(
+                "only the first and the last are asked for, so an equal upload seems changed",
+                () -> assertThat(partBytes).isEmpty());
+    }
+
+    @Test
+    void evenPartsWithGapsInTheirNumbersAreKnown() throws Exception {
+        Optional<Long> partBytes = partBytesOfAnUpload(2, List.of(5, 5, 5, 1));
+        ExpectedToFail.because(
+                "the last is asked for by their count, so a change in an unread column is missed",
+                () -> assertThat(partBytes).contains(5L << 20));
+    }
+
+    private static Optional<Long> partBytesOfAnUpload(int step, List<Integer> sizes) throws Exception {
         S3Store s3 = LocalS3.shared().store();
         S3Address night = LocalS3.shared().newBucket().resolve("night");
         String key = night.resolve("a.parquet").key();
@@ -271,8 +286,8 @@ class KnownInputIssuesTest {
                             it -> it.bucket(night.bucket()).key(key))
                     .uploadId();
             List<CompletedPart> parts = new ArrayList<>();
-            for (int mebibytes : List.of(6, 5, 7, 1)) {
-                int number = parts.size() + 1;
+            for (int mebibytes : sizes) {
+                int number = parts.size() * step + 1;
                 String tag = client.uploadPart(
                                 it -> it.bucket(night.bucket())
                                         .key(key)
@@ -287,10 +302,7 @@ class KnownInputIssuesTest {
         });
         Store store = new BucketStore(s3, night.toString(), false);
         try (OpenFile file = store.open(store.find("a.parquet").orElseThrow())) {
-            Optional<Long> partBytes = file.partBytes();
-            ExpectedToFail.because(
-                    "only the first and the last are asked for, so an equal upload seems changed",
-                    () -> assertThat(partBytes).isEmpty());
+            return file.partBytes();
         }
     }
 

@@ -2,6 +2,7 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.s3.FaultyProxy;
 import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
@@ -139,6 +141,24 @@ class RefusedWritesTest {
             assertThatThrownBy(() -> cluster.submit("monday", "INV"))
                     .hasMessageContaining("has a run, which is published");
             assertThat(cluster.status().path("refusals")).isEmpty();
+        }
+    }
+
+    @Test
+    void leaderThatMayNotReadHoldsASubmission() throws IOException {
+        AtomicBoolean denies = new AtomicBoolean();
+        try (FaultyProxy door = new FaultyProxy(
+                        "127.0.0.1", LocalS3.shared().endpoint(), (_, _) -> denies.get() ? Fault.DENY : Fault.NONE);
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
+            cluster.bill("monday", "INV");
+            denies.set(true);
+            var submitted = Wait.inBackground(() -> Uncheck.get(() -> cluster.submit("tuesday", "INV")));
+            Wait.until("it is answered", submitted::isDone);
+            Throwable refusal = catchThrowable(() -> Wait.resultOf(submitted));
+            ExpectedToFail.because(
+                    "it refuses, though the next leader might read",
+                    () -> assertThat(refusal).isNull());
         }
     }
 

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.known.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** A filter makes another night if it picks other events, also where a check hides that from the samples, and only then. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -162,6 +164,50 @@ class PickedRowsTest {
         office.publish("open", open);
         office.write("events.parquet", export.formatted("done"));
         assertThat(office.refusal("done", open.replace("open", "done"))).contains("already billed");
+    }
+
+    @Test
+    void norOfBandsOfPrices() {
+        String sql = "SELECT price_id FROM 'prices.parquet' GROUP BY price_id HAVING count(*) > 1;"
+                + billing(
+                        "SELECT id, price FROM 'events.parquet' JOIN 'prices.parquet' ON id >= lo AND id < lo + 1 WHERE version = 0");
+        writeBands();
+        office.publish("first", sql);
+        office.assertBilled(sql.replace("version = 0", "version = 1"));
+    }
+
+    @Test
+    void norOfThoseWithoutACheck() {
+        String sql = billing(
+                "SELECT id, price FROM 'events.parquet' JOIN 'prices.parquet' ON id >= lo AND id < lo + 1 WHERE version = 0");
+        writeBands();
+        office.publish("first", sql);
+        JsonNode second = office.submit("second", sql.replace("version = 0", "version = 1"));
+        ExpectedToFail.because(
+                "the larger source passes for the events",
+                () -> assertThat(second.path("error").asString("")).contains("already billed"));
+    }
+
+    private void writeBands() {
+        office.write("events.parquet", events(0, 100));
+        office.write(
+                "prices.parquet",
+                "SELECT range AS price_id, range % 2 AS version, range // 2 AS lo, range / 7 AS price FROM range(2000)");
+    }
+
+    @Test
+    void eventsBesideCustomersMayBePickedApartToo() {
+        String sql = CHECK
+                + billing(
+                        "SELECT id, $day AS day FROM 'events.parquet' JOIN 'customers.parquet' USING (customer) WHERE note = 'dock 1'");
+        office.writeCustomers(40, "1.5");
+        office.publish("first", sql, "variables", day(4));
+        JsonNode others = office.submit("others", sql.replace("note =", "note <>"), "variables", day(4));
+        assertThat(others.path("state").asString("") + others.path("error").asString(""))
+                .containsAnyOf("published", "already billed");
+        ExpectedToFail.because(
+                "they look like two versions of the prices beside the same events",
+                () -> assertThat(others.path("state").asString("")).isEqualTo("published"));
     }
 
     @Test

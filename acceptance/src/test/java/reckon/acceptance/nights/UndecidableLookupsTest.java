@@ -99,6 +99,38 @@ class UndecidableLookupsTest {
                 () -> assertThat(late.path("state").asString("")).isEqualTo("published"));
     }
 
+    @Test
+    void norIsOneUnderThePathOfTheNextMonth() {
+        String sql = numbered(
+                "FROM (SELECT if(id % 1000 = 7, NULL, id) AS id FROM 'events/*.parquet') ANTI JOIN $billed USING (id)");
+        office.deliver(0);
+        office.publish("jan-1", sql.replace("$own-*", "$own-jan*"));
+        office.deliver(2000);
+        office.publish("jan-2", sql.replace("$own-*", "$own-jan*"), "again", true);
+        office.deliver(4000);
+        office.publish("feb-1", sql.replace("$own-*", "$own-feb*"));
+        office.deliver(6000);
+        JsonNode next = office.submit("feb-2", sql.replace("$own-*", "$own-feb*"));
+        ExpectedToFail.because(
+                "what was said holds for one path",
+                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
+    }
+
+    @Test
+    void aSecondLegIsNotRefusedAfterANullThatIsLookedUpSafely() {
+        String sql = numbered("""
+                SELECT e.id, e.leg FROM 'legs.parquet' e ANTI JOIN read_parquet(
+                    'published/$own-*/billed/*.parquet', columns = {id: 'BIGINT', leg: 'BIGINT'}, union_by_name = true) b
+                ON e.id = b.id AND e.leg IS NOT DISTINCT FROM b.leg""");
+        office.write("legs.parquet", "SELECT range AS id, NULL::BIGINT AS leg FROM range(100)");
+        office.publish("first", sql);
+        office.write("legs.parquet", "SELECT range AS id, 2::BIGINT AS leg FROM range(99, 200)");
+        JsonNode next = office.submit("second", sql);
+        ExpectedToFail.because(
+                "that NULL looks like a column that its table lacks",
+                () -> assertThat(next.path("state").asString("")).isEqualTo("published"));
+    }
+
     private void isBilledAgain(String bug, String sql) {
         office.deliver(0);
         office.publish("first", sql);

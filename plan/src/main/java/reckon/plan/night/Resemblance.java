@@ -48,12 +48,9 @@ public final class Resemblance {
         deciding = decide(asReferenceTable(own.getFirst()), asReferenceTable(others.getFirst()));
     }
 
-    /** A source may be versions of the rates if another is dated the night's day, or looks up a few of its rows by a key. */
+    /** Beside another source, it may be versions of the rates for the same events. */
     private boolean areApart(Billed source, Billed former) {
-        return night.picksApart(source, other, former)
-                && (source.lookedUpBy() == null
-                        || (isDated(source) && source.sample().hasManyRowsPerKey()))
-                && night.sources().stream().noneMatch(beside -> beside.source() != source.source() && isDated(beside));
+        return night.sources().size() == 1 && other.sources().size() == 1 && night.picksApart(source, other, former);
     }
 
     /** Empty if one of them bills from no source. */

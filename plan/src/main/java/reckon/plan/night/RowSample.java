@@ -55,7 +55,6 @@ public record RowSample(
     /** An order has a few lines, and a shipment a few events. */
     private static final int MOST_ROWS_PER_ID = 8;
 
-    private static final int MOST_VERSIONS = 4;
     private static final int MOST_IDS = 6;
     private static final int KEPT_TIMES = 16;
 
@@ -219,10 +218,6 @@ public record RowSample(
     /** Whether nearly every row has a value of its own in one of this sample's sketches. */
     boolean isUniqueIn(@Nullable Sketch values) {
         return values != null && !values.hashes().isEmpty() && values.estimate() >= NEARLY_ALL * rows();
-    }
-
-    boolean hasManyRowsPerKey() {
-        return keys != null && rows() > MOST_VERSIONS * keys.estimate();
     }
 
     boolean hasAUniqueId() {
