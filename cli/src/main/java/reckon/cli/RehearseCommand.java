@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
@@ -23,6 +22,7 @@ import reckon.net.Credentials;
 import reckon.sample.MadeUpJob;
 import reckon.site.SiteMessage;
 import reckon.site.SiteService;
+import reckon.task.Folders;
 import reckon.worker.WorkerNode;
 
 /** The launcher records this once for each build, as the JVM's ahead-of-time cache. */
@@ -56,7 +56,7 @@ final class RehearseCommand implements Callable<Integer> {
                 return playClient(folder, address, credentials);
             }
         } finally {
-            FileUtils.deleteQuietly(folder.toFile());
+            Folders.deleteIfPossible(folder);
         }
     }
 

@@ -9,11 +9,11 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.commons.io.FileUtils;
 import reckon.client.ClusterView;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
 import reckon.plan.ReckonException;
+import reckon.task.Folders;
 
 /** Something that goes wrong during a timed run, that long after the client has started. */
 public record Fault(Kind kind, Duration after) {
@@ -77,7 +77,7 @@ public record Fault(Kind kind, Duration after) {
                 case DESTROY_WORKER, RANDOM_KILLS -> {
                     process.destroyForcibly();
                     process.onExit().join();
-                    FileUtils.deleteDirectory(node.folder().toFile());
+                    Folders.delete(node.folder());
                 }
             }
             if (kind == Kind.RANDOM_KILLS) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.io.FileUtils;
+import reckon.task.Folders;
 
 /** A local cluster that is stopped and deleted after use, also on Ctrl-C. */
 public final class TemporaryCluster implements AutoCloseable {
@@ -38,6 +38,6 @@ public final class TemporaryCluster implements AutoCloseable {
         if (cluster.storedLayout().isPresent()) {
             cluster.stop();
         }
-        FileUtils.deleteQuietly(folder().toFile());
+        Folders.deleteIfPossible(folder());
     }
 }

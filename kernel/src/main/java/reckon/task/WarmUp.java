@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import org.apache.commons.io.FileUtils;
 import reckon.duck.Database;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
@@ -47,7 +46,7 @@ final class WarmUp {
             }
         } finally {
             slot.closeDatabases();
-            FileUtils.deleteQuietly(folder.toFile());
+            Folders.deleteIfPossible(folder);
         }
     }
 

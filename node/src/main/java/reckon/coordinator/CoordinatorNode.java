@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +30,7 @@ import reckon.raft.LedgerListener;
 import reckon.raft.ReplicatedLedger;
 import reckon.site.RemoteSites;
 import reckon.site.SiteMessage;
+import reckon.task.Folders;
 import reckon.warehouse.Warehouse;
 import reckon.web.WebPage;
 
@@ -63,7 +63,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 List.of(Message.class, SiteMessage.class, GateMessage.class),
                 new FromWorkers());
         Path scratch = config.folder().resolve("scratch");
-        FileUtils.deleteQuietly(scratch.toFile());
+        Folders.deleteIfPossible(scratch);
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
         ClusterPlanning planning = new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records());
@@ -112,7 +112,7 @@ public final class CoordinatorNode implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             LOG.warn("The first plan will be slow, since the rehearsal failed", e);
         } finally {
-            FileUtils.deleteQuietly(folder.toFile());
+            Folders.deleteIfPossible(folder);
         }
     }
 

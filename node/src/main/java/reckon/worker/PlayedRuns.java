@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
-import org.apache.commons.io.FileUtils;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.input.RowSampler;
@@ -28,6 +27,7 @@ import reckon.sample.SampledStatistics;
 import reckon.schedule.RunRequest;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
+import reckon.task.Folders;
 import reckon.task.Kernel;
 import reckon.task.MemorySplit;
 
@@ -93,7 +93,7 @@ final class PlayedRuns implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
-            FileUtils.deleteQuietly(scratch.toFile());
+            Folders.deleteIfPossible(scratch);
         }
     }
 
@@ -122,6 +122,6 @@ final class PlayedRuns implements AutoCloseable {
     @Override
     public synchronized void close() {
         plans.clear();
-        FileUtils.deleteQuietly(folder.toFile());
+        Folders.deleteIfPossible(folder);
     }
 }

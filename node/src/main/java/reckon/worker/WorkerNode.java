@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.commons.io.FileUtils;
 import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
@@ -15,6 +14,7 @@ import reckon.net.TrafficWarmUp;
 import reckon.net.Transport;
 import reckon.peers.Role;
 import reckon.plan.ReckonException;
+import reckon.task.Folders;
 import reckon.task.Kernel;
 import reckon.task.MemorySplit;
 
@@ -68,7 +68,7 @@ public final class WorkerNode implements AutoCloseable {
             throws IOException {
         lockFile = lock(settings.dir());
         scratch = settings.dir().resolve("scratch");
-        FileUtils.deleteDirectory(scratch.toFile());
+        Folders.delete(scratch);
         runner = runners.apply(Files.createDirectories(scratch.resolve("tasks")));
         Path blocks = Files.createDirectories(scratch.resolve("blocks"));
         host = new WorkerHost(settings, messaging, new WorkerHost.BlockRoom(keptBlockBytes, blocks), runner);
@@ -103,7 +103,7 @@ public final class WorkerNode implements AutoCloseable {
         if (host.stop()) {
             runner.close();
         }
-        FileUtils.deleteQuietly(scratch.toFile());
+        Folders.deleteIfPossible(scratch);
         lockFile.close();
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,6 +59,19 @@ class WorkerNodeTest {
                 assertThat(finish.figures().durableBytes())
                         .isEqualTo(mode == Edge.Mode.DURABLE ? 3L * 9 * 9 * 3 * 10_000 : 0);
             }
+        }
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aWorkerThatWasKilledWhileItWroteATableStartsAgain() throws Exception {
+        Path pipe =
+                Files.createDirectories(dir.resolve("w0/scratch/tasks/slot-0")).resolve("table.pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        try (var cluster = new TestCluster(dir, 1, PLENTY, PLENTY, _ -> CHAIN)) {
+            assertThat(pipe).doesNotExist();
+            assertThat(hashes(cluster.run(CHAIN.plan(Edge.Mode.KEEP)))).isEqualTo(CHAIN.expected());
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import reckon.task.Folders;
 
 /** Does things to a cluster, and records them with the spans in which coordinators had no majority. For one thread. */
 final class Faults {
@@ -70,7 +71,7 @@ final class Faults {
         kill(nodes);
         change("wipe " + nodes, () -> {
             for (Node node : nodes) {
-                FileUtils.deleteDirectory(node.folder.toFile());
+                Folders.delete(node.folder);
             }
         });
     }
@@ -80,7 +81,7 @@ final class Faults {
         boolean awake = node.isAwake();
         pause(List.of(node));
         change("back up " + node, () -> {
-            FileUtils.deleteDirectory(backupOf(node).toFile());
+            Folders.delete(backupOf(node));
             FileUtils.copyDirectory(node.folder.toFile(), backupOf(node).toFile());
         });
         revive(awake ? List.of(node) : List.of());

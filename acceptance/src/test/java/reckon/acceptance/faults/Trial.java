@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.client.Client;
 import reckon.sql.Sql;
+import reckon.task.Folders;
 
 /**
  * A cluster with its faults, clients and readers. Its history and the nodes' logs stay under acceptance/target/faults,
@@ -45,7 +45,7 @@ final class Trial implements AutoCloseable {
     /** @param takesTraps whether the workers have the debugger's agent that a {@link Trap} needs */
     Trial(String name, Setup setup, int coordinators, boolean takesTraps) throws IOException {
         input = setup.input().folder();
-        FileUtils.deleteDirectory(Input.TRIALS.resolve(name).toFile());
+        Folders.delete(Input.TRIALS.resolve(name));
         folder = Files.createDirectories(Input.TRIALS.resolve(name)).toRealPath();
         history = new History(folder.resolve("history.jsonl"));
         cluster = new Cluster(folder, setup, input, coordinators, takesTraps);
@@ -179,7 +179,7 @@ final class Trial implements AutoCloseable {
                     cluster.staging(),
                     retired(),
                     folder.resolve(Deliveries.NAME))) {
-                FileUtils.deleteDirectory(bulky.toFile());
+                Folders.delete(bulky);
             }
         }
     }
