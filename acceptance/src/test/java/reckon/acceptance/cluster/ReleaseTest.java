@@ -17,7 +17,7 @@ import reckon.local.Installation;
 class ReleaseTest {
     @Test
     void theArchiveRunsTheDemoOutsideTheCheckout(@TempDir Path folder) throws Exception {
-        Path archive = Installation.home().resolve("target/reckon-0.8.0.tar.gz");
+        Path archive = Installation.home().resolve("target/reckon-0.9.0.tar.gz");
         Path place = Files.createDirectories(folder.resolve("my programs"));
         Path printed = folder.resolve("printed");
         Process demo = new ProcessBuilder(

@@ -22,6 +22,6 @@ public final class ExpectedToFail {
         } catch (Exception unexpected) {
             fail("The test of a known issue broke in another way than expected: " + bug, unexpected);
         }
-        fail("A known issue no longer shows. Unmark its test, and take it out of the README: " + bug);
+        fail("A known issue no longer shows. Unmark its test, and take it off that page: " + bug);
     }
 }

@@ -1,2 +1,2 @@
-/** One test for each bug in the README's known issues. Each runs, and fails the build once its bug is gone. */
+/** One test for each bug in docs/known-issues.md. Each runs, and fails the build once its bug is gone. */
 package reckon.acceptance.known;
