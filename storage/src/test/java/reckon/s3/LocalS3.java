@@ -1,8 +1,5 @@
 package reckon.s3;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -12,10 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import reckon.testing.Tool;
 
 /** A real MinIO on loopback, shared by the tests of one process and ended with it. */
 public final class LocalS3 {
@@ -58,16 +54,9 @@ public final class LocalS3 {
 
     /** Skips the test if MinIO is not installed. */
     public static synchronized LocalS3 shared() throws IOException {
+        Path program = Tool.MINIO.require();
         if (shared == null) {
-            Optional<Path> program = Stream.concat(
-                            Stream.of(Path.of(System.getProperty("reckon.home"), ".tools", "bin")),
-                            Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                                    .map(Path::of))
-                    .map(folder -> folder.resolve("minio"))
-                    .filter(Files::isExecutable)
-                    .findFirst();
-            assumeTrue(program.isPresent(), "S3 is not tested: minio is neither on PATH nor in .tools/bin");
-            shared = new LocalS3(program.get());
+            shared = new LocalS3(program);
         }
         return shared;
     }

@@ -1,9 +1,7 @@
 package reckon.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,6 +31,7 @@ import reckon.local.LocalCluster;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;
+import reckon.testing.Tool;
 import reckon.web.WebPage;
 import tools.jackson.databind.JsonNode;
 
@@ -182,14 +181,11 @@ class WebPageTest {
     }
 
     private String render(String address, String token, String view) throws Exception {
-        assumeTrue(
-                Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                        .anyMatch(entry -> Files.isExecutable(Path.of(entry, "chromium"))),
-                "chromium is not on PATH");
-        List<String> command = new ArrayList<>(List.of(
-                ("chromium --headless --disable-gpu --disable-quic --no-first-run --disable-background-networking"
+        List<String> command = new ArrayList<>(
+                List.of(("--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking"
                                 + " --disable-component-update --disable-sync --virtual-time-budget=1500 --dump-dom")
                         .split(" ")));
+        command.addFirst(Tool.CHROMIUM.require().toString());
         if (System.getProperty("user.name").equals("root")) {
             command.add("--no-sandbox");
         }

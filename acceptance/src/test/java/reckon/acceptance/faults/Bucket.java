@@ -1,6 +1,5 @@
 package reckon.acceptance.faults;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -19,11 +18,11 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.Uncheck;
 import reckon.api.ApiJson;
-import reckon.local.Installation;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Settings;
 import reckon.s3.S3Store;
+import reckon.testing.Tool;
 
 /** A warehouse in a MinIO on machines of its own, read through its manifests. A server fails like any node. */
 final class Bucket implements Shelves {
@@ -95,7 +94,7 @@ final class Bucket implements Shelves {
         ProcessBuilder command = new ProcessBuilder(Stream.of(
                         network.enter(machine),
                         List.of(
-                                program().orElseThrow().toString(),
+                                Tool.MINIO.require().toString(),
                                 "server",
                                 "--address=" + address,
                                 "--certs-dir="
@@ -127,14 +126,6 @@ final class Bucket implements Shelves {
                 return false;
             }
         });
-    }
-
-    static Optional<Path> program() {
-        return Stream.of((Installation.home().resolve(".tools/bin") + File.pathSeparator + System.getenv("PATH"))
-                        .split(File.pathSeparator))
-                .map(folder -> Path.of(folder, "minio"))
-                .filter(Files::isExecutable)
-                .findFirst();
     }
 
     @Override

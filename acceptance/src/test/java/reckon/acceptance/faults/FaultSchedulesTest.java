@@ -1,7 +1,6 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static reckon.acceptance.faults.Trap.Place.BEFORE_THE_FOOTER;
 import static reckon.acceptance.faults.Trap.Place.BEFORE_THE_REPORT;
 
@@ -27,7 +26,6 @@ class FaultSchedulesTest extends SharedTrial {
     @Override
     Setup setup() {
         assumeCuts();
-        assumeTrue(Bucket.program().isPresent(), "minio is neither on PATH nor in .tools/bin");
         return new Setup(List.of(1, 1, 2, 2, 3, 3), "auto", false, Setup.Store.FOUR_MACHINES, 0);
     }
 

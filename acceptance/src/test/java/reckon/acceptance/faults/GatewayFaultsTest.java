@@ -1,7 +1,6 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.List;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class GatewayFaultsTest {
     @Test
     void requestsThatArriveAfterPublicationOrRetirementChangeNothing() throws IOException {
-        assumeTrue(Bucket.program().isPresent(), "minio is not installed");
         try (Trial trial =
                 new Trial("late-requests", new Setup(List.of(1, 2), "auto", false, Setup.Store.GATEWAYS, 0))) {
             trial.start();

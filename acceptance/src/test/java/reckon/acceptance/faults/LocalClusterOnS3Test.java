@@ -1,7 +1,6 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import reckon.acceptance.cluster.Reckon;
 class LocalClusterOnS3Test {
     @Test
     void publishesToTheBucketWhereCompareReadsIt(@TempDir Path folder) throws IOException {
-        assumeTrue(Bucket.program().isPresent(), "minio is not installed");
         Path sql = Files.writeString(folder.resolve("t.sql"), "CREATE TABLE t AS FROM range(3)");
         Path other = Files.writeString(folder.resolve("other.sql"), "CREATE TABLE t AS FROM range(4)");
         Path dir = folder.resolve("cluster");

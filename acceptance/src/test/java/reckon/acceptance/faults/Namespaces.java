@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,17 +35,6 @@ final class Namespaces implements Network {
                 "ip address add %2$s/24 dev %1$s; ip link set dev %1$s up"
                         .formatted(clientLink(subnet), host(OWN_MACHINE)));
         script(hub, "ip link set dev clients master hub up");
-    }
-
-    /** Why namespaces cannot be used here. */
-    static Optional<String> obstacle() {
-        try {
-            Shell.run(List.of("unshare", "--net", "sh", "-ec"), """
-                    ip link add name hub type bridge; ip link add name one type veth peer name two; nft '%s'""".formatted(FILTER));
-            return Optional.empty();
-        } catch (UncheckedIOException e) {
-            return Optional.of("cuts need root, iproute2 and nftables: " + e.getMessage());
-        }
     }
 
     @Override

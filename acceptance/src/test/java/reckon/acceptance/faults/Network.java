@@ -2,6 +2,7 @@ package reckon.acceptance.faults;
 
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import reckon.testing.Tool;
 
 /** Gives each machine of a trial an address. Machines are numbered from 2 to 254. */
 interface Network extends AutoCloseable {
@@ -10,7 +11,7 @@ interface Network extends AutoCloseable {
 
     /** Namespaces where this user may make them, and otherwise loopback addresses, between which nothing can be cut. */
     static Network open() {
-        return Namespaces.obstacle().isEmpty()
+        return Tool.CUTS.isPresent()
                 ? new Namespaces()
                 : new Loopback("127." + ThreadLocalRandom.current().nextInt(1, 250) + "."
                         + ThreadLocalRandom.current().nextInt(250) + ".");

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.api.ApiJson;
+import reckon.testing.Tool;
 
 /** Nights under {@link Mishaps}, and random faults between them. bin/faults --mishaps runs it with another seed and count. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -41,7 +42,7 @@ class RandomMishapsTest {
 
     private static void run(long seed, int nights) throws IOException {
         int coordinators = seed % 2 == 0 ? 3 : 5;
-        Setup.Store store = seed % 3 == 0 && Bucket.program().isPresent() ? Setup.Store.BUCKET : Setup.Store.FOLDER;
+        Setup.Store store = seed % 3 == 0 && Tool.MINIO.isPresent() ? Setup.Store.BUCKET : Setup.Store.FOLDER;
         try (Trial trial = new Trial(
                 "mishaps-" + seed, new Setup(List.of(1, 2, 3), "auto", false, store, 0), coordinators, true)) {
             trial.start();

@@ -1,6 +1,7 @@
 package reckon.acceptance.faults;
 
 import java.util.List;
+import reckon.testing.Tool;
 
 /**
  * What a cluster is like.
@@ -39,7 +40,7 @@ record Setup(List<Integer> machines, String exchange, boolean ownDisks, Store st
                         .get(shape),
                 List.of("grid", "flat", "mixed", "grid").get(shape),
                 Math.floorMod(seed, 3) != 0,
-                Bucket.program().isEmpty()
+                !Tool.MINIO.isPresent()
                         ? Store.FOLDER
                         : List.of(Store.BUCKET, Store.BUCKET, Store.GATEWAYS, Store.FOLDER, Store.FOLDER)
                                 .get(Math.floorMod(seed, 5)),

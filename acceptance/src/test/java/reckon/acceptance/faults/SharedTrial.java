@@ -1,16 +1,15 @@
 package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
+import reckon.testing.Tool;
 import tools.jackson.databind.JsonNode;
 
 /** Tests that share a cluster. Each asserts its own outcome; the promises are checked over all of them at the end. */
@@ -40,14 +39,17 @@ abstract class SharedTrial {
 
     @AfterAll
     void noPromiseWasBroken() throws IOException {
+        // JUnit also ends a class whose start was skipped.
+        if (trial == null) {
+            return;
+        }
         try (Trial ending = trial) {
             ending.check();
         }
     }
 
     static void assumeCuts() {
-        Optional<String> obstacle = Namespaces.obstacle();
-        assumeTrue(obstacle.isEmpty(), obstacle.orElse(""));
+        Tool.CUTS.require();
     }
 
     void assertRepeatsWorkOfDestroyedWorker(Job job, double progress) {

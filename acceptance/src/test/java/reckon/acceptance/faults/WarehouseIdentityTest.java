@@ -2,7 +2,6 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import reckon.gate.GateMessage;
 import reckon.gate.WorkerGate;
 import reckon.plan.WarehouseMark;
 import reckon.protocol.Message;
+import reckon.testing.Tool;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 import tools.jackson.databind.JsonNode;
@@ -120,7 +120,7 @@ class WarehouseIdentityTest {
 
     @Test
     void workerWithoutTheSharedFolderIsKeptOutByNameUntilItSeesIt() throws IOException {
-        assumeTrue(Namespaces.obstacle().isEmpty(), "private mounts need root");
+        Tool.MOUNTS.require();
         Path shared = Files.createDirectory(folder.resolve("shared"));
         Path empty = Files.createDirectory(folder.resolve("empty"));
         Path disk = Files.createDirectory(folder.resolve("disk"));
@@ -177,7 +177,7 @@ class WarehouseIdentityTest {
 
     @Test
     void bindMountIsRefusedBeforeAnyRun() throws IOException {
-        assumeTrue(Namespaces.obstacle().isEmpty(), "private mounts need root");
+        Tool.MOUNTS.require();
         Path warehouse = Files.createDirectory(folder.resolve("warehouse"));
         try (Outpost cluster = new Outpost(folder, warehouse, Outpost.withMount(warehouse, warehouse), Map.of())) {
             assertThatThrownBy(() -> cluster.submit("monday", "INV")).hasMessageContaining("below the mount point");
@@ -187,7 +187,6 @@ class WarehouseIdentityTest {
 
     @Test
     void workerOnAnotherStoreIsKeptOutAndNothingCommitsWithoutItsFiles() throws IOException {
-        assumeTrue(Bucket.program().isPresent(), "S3 is not tested without minio");
         Bucket real = bucket("real");
         Bucket other = bucket("other");
         // It claims to have every object, and keeps none.

@@ -2,7 +2,6 @@ package reckon.acceptance.nights;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,11 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.faults.OwnDisks;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.testing.Tool;
 import tools.jackson.databind.JsonNode;
 
 /** Two workers have a copy of one file each, and the copies differ only in the middle. */
@@ -33,11 +32,7 @@ class DifferingCopiesTest {
 
     @Test
     void aResultRestsOnOneVersionAndItsKeyKnowsWhich() throws IOException {
-        assumeTrue(
-                Reckon.call(new ProcessBuilder("sh", "-c", "unshare --mount true"))
-                                .exitCode()
-                        == 0,
-                "needs mount namespaces");
+        Tool.MOUNTS.require();
         LocalCluster cluster = new LocalCluster(folder.resolve("cluster"));
         Office office = new Office(cluster, folder);
         Path file = office.write(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import reckon.acceptance.planner.InProcess;
 import reckon.plan.Type;
 import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.testing.Tool;
 
 /** A value of every type is published, after a NULL, and read back by DuckDB, pyarrow and Spark. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -153,11 +153,9 @@ class PublishedTypesTest {
                 .containsExactly(value.published() + "," + value.text(), value.published() + ",null");
     }
 
-    /** Needs {@code -Dreaders.python=PROGRAM}, a Python with pyarrow and pyspark, and on the PATH a Java that Spark runs on. */
     @Test
     void pyarrowAndSparkReadTheValues() throws IOException, InterruptedException {
-        String python = System.getProperty("readers.python");
-        assumeTrue(python != null, "pyarrow and Spark are not tried without -Dreaders.python");
+        String python = Tool.READERS.require().toString();
         ProcessBuilder readers = new ProcessBuilder(python, "src/test/resources/readers/read.py", output.toString());
         readers.environment().remove("JAVA_HOME");
         Process process = readers.redirectErrorStream(true).start();
