@@ -1,14 +1,26 @@
 package reckon.plan;
 
 import java.util.List;
+import reckon.plan.index.UniqueIndex;
 
 /**
  * A bound pipeline. A step reads only earlier steps.
  *
  * @param sources indexed by {@link Rel.Scan#source}
  * @param nextColumnId above every column id in use
+ * @param indexes those that it declares
+ * @param claimed the names of the indexes that it reads through {@code claimed}, sorted
  */
-public record Pipeline(List<Source> sources, List<Step> steps, int nextColumnId) {
+public record Pipeline(
+        List<Source> sources, List<Step> steps, int nextColumnId, List<UniqueIndex> indexes, List<String> claimed) {
+    public Pipeline(List<Source> sources, List<Step> steps, int nextColumnId) {
+        this(sources, steps, nextColumnId, List.of(), List.of());
+    }
+
+    public Pipeline withSources(List<Source> newSources) {
+        return new Pipeline(newSources, steps, nextColumnId, indexes, claimed);
+    }
+
     /**
      * One statement, or a part of one that is read twice. The names of an output's columns are those of its body.
      *

@@ -160,7 +160,7 @@ public final class Catalog implements AutoCloseable {
                 pinned.put(source.spec(), Pins.withMeantKeys(pin(source.spec()), keys));
             }
         }
-        return new Pipeline(sources, pipeline.steps(), pipeline.nextColumnId());
+        return pipeline.withSources(sources);
     }
 
     private Pipeline watching(Pipeline pipeline) {
@@ -194,11 +194,8 @@ public final class Catalog implements AutoCloseable {
             });
             pinned.put(spec, Pins.with(pin(spec), layout -> CsvSource.watching(layout, columns, onlyGrouped)));
         });
-        return new Pipeline(
-                Lists.map(
-                        pipeline.sources(), source -> watched.containsKey(source.spec()) ? pin(source.spec()) : source),
-                pipeline.steps(),
-                pipeline.nextColumnId());
+        return pipeline.withSources(Lists.map(
+                pipeline.sources(), source -> watched.containsKey(source.spec()) ? pin(source.spec()) : source));
     }
 
     synchronized void refuseCopies(Source source, boolean listed, InputFiles files) {

@@ -1,0 +1,59 @@
+package reckon.plan.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
+import reckon.plan.TaskReport.OutputFile;
+
+/**
+ * The keys that one run has in one index. It is a stored format.
+ *
+ * @param constantKeys each value as DuckDB writes it in UTC, so that equal keys have equal texts; null if they are in files
+ * @param folder the name of those files' folder under the warehouse's {@code .reckon/claims}; null until they are written
+ */
+public record Claims(
+        String index,
+        List<KeyColumn> columns,
+        @Nullable List<List<String>> constantKeys,
+        @Nullable String folder,
+        long count) {
+
+    /** No table of a pipeline can start with a dot. */
+    private static final String TABLE_PREFIX = ".claims-";
+
+    /** The hidden table to which workers write an index's keys. */
+    public static String tableOf(String index) {
+        return TABLE_PREFIX + index;
+    }
+
+    public static boolean isTable(String name) {
+        return name.startsWith(TABLE_PREFIX);
+    }
+
+    /** Files have unique names, so a run that is made again gets another folder, and none is ever rewritten. */
+    public static String folderOf(List<OutputFile> filesOfTable) {
+        String names = filesOfTable.stream()
+                .map(file -> file.location().substring(file.location().lastIndexOf('/') + 1))
+                .sorted()
+                .collect(Collectors.joining("/"));
+        return filesOfTable.getFirst().table().substring(TABLE_PREFIX.length()) + "-"
+                + UUID.nameUUIDFromBytes(names.getBytes(UTF_8));
+    }
+
+    /** @param files all that the run commits, among which every hidden table has at least one */
+    public Claims writtenAs(List<OutputFile> files) {
+        List<OutputFile> own = Lists.filter(files, file -> file.table().equals(tableOf(index)));
+        return own.isEmpty()
+                ? this
+                : new Claims(
+                        index,
+                        columns,
+                        null,
+                        folderOf(own),
+                        own.stream().mapToLong(OutputFile::rows).sum());
+    }
+}
