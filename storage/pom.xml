@@ -92,6 +92,8 @@
               <includes>
                 <include>reckon/s3/LocalS3*</include>
                 <include>reckon/s3/FaultyProxy*</include>
+                <include>reckon/testing/*</include>
+                <include>META-INF/services/*</include>
               </includes>
             </configuration>
           </execution>
