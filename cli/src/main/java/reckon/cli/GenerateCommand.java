@@ -19,6 +19,12 @@ final class GenerateCommand implements Callable<Integer> {
     NightOptions night;
 
     @Option(
+            names = "--rising-ids",
+            description =
+                    "Give each day higher ids of shipments, and some late and repeated events of the day before. Keep --events and --seed from day to day.")
+    boolean risingIds;
+
+    @Option(
             names = "--share",
             paramLabel = "I/N",
             description = "Write only the files of machine I of N, counted from 0.")
@@ -32,7 +38,7 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NightWriter.Written written = NightWriter.write(night.night(), folder, night.format, share(share, copies));
+        NightWriter.Written written = NightWriter.write(night.night().withRisingIds(risingIds), folder, night.format, share(share, copies));
         printer.print(
                 written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
         return Main.DONE;

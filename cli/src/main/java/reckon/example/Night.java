@@ -12,8 +12,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A night of Harrowgate's input. Every row is a function of the seed and its position. */
-public record Night(long events, long seed, LocalDate day) {
+/**
+ * A night of Harrowgate's input. Every row is a function of the seed and its position.
+ *
+ * @param risingIds whether it continues the day before's night of the same size and seed, with higher ids of shipments
+ *     and some of that night's events
+ */
+public record Night(long events, long seed, LocalDate day, boolean risingIds) {
     public static final String USUAL_DAY = "2027-01-04";
 
     private static final int DEPOTS = 900;
@@ -24,6 +29,14 @@ public record Night(long events, long seed, LocalDate day) {
 
     /** @param name the path without its extension */
     public record File(String name, String query) {}
+
+    public Night(long events, long seed, LocalDate day) {
+        this(events, seed, day, false);
+    }
+
+    public Night withRisingIds(boolean rising) {
+        return new Night(events, seed, day, rising);
+    }
 
     public List<File> files() throws IOException {
         List<File> files = new ArrayList<>();
@@ -63,6 +76,7 @@ public record Night(long events, long seed, LocalDate day) {
         values.put("slots", EVENTS_PER_SHIPMENT);
         values.put("salt", (Math.floorMod(seed, 10007) + 1) * 68_719_476_767L);
         values.put("day", day);
+        values.put("rising", risingIds);
         values.put("customers", Math.max(1000, events / EVENTS_PER_CUSTOMER));
         values.put("carriers", CARRIERS);
         Path file = Settlement.folder().resolve("night").resolve(table + ".sql");
