@@ -20,7 +20,7 @@ Steps:
   upload                puts this host's share of the night into the store; after ready
   bare-reads            times ranged reads of that share with curl, to compare the scan with
   drop-caches           empties the page cache; needs root
-  run KEY [OPTION...]   settles the night and prints its figures (on one coordinator's host)
+  run KEY [OPTION...]   settles the night, replacing the last run, and prints its figures (on one coordinator's host)
   report KEY            prints a run's figures again
   expect                works out the right result with stock DuckDB, in shards; once a night
   check KEY...          holds published runs against that; the first worker prints the verdicts
@@ -269,7 +269,7 @@ count_files() {
 }
 
 run() {
-  local key=${1:?name a key} pipeline=$deploy/../examples/settlement/settlement.sql files status=0
+  local key=${1:?name a key} pipeline=$deploy/../examples/settlement/settlement.sql files last status=0
   local source=(--input "$input" --input-on-workers)
   shift
   [[ ${NIGHT_FROM_STORE:-} ]] && source=(--input "s3://$stored_input")
@@ -278,8 +278,12 @@ run() {
     pipeline=$dir/hard.sql
   fi
   files=$(count_files)
+  # Every run settles the same day, so it replaces the one that stands.
+  last=$("$reckon" status --cluster "$cluster" --json | jq -r --arg key "$key" \
+    'first(.runs[] | select(.state == "published" and .key != $key and (.replaced_by // $key) == $key) | .key)')
+  [[ $last ]] && set -- --replaces "$last" "$@"
   coordinators_now >"$dir/runs/$key.before"
-  "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --again --set day=2027-01-04 --json \
+  "$reckon" run "$pipeline" --cluster "$cluster" --key "$key" --set day=2027-01-04 --json \
     "${source[@]}" --expect-files "$files" "$@" >"$dir/runs/$key.json" || status=$?
   ask_leader "/v1/runs/$key/detail" >"$dir/runs/$key.timeline" || true
   coordinators_now >"$dir/runs/$key.after"

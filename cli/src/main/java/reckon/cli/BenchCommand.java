@@ -85,13 +85,14 @@ final class BenchCommand implements Callable<Integer> {
             arguments.addAll(runOptions);
             Benchmark benchmark = new Benchmark(temporary.start(clusterSize, pin), pin, arguments);
             for (int run = 1; run <= Math.max(1, runs); run++) {
-                timings.add(benchmark.run("run-" + run, Optional.empty()));
+                timings.add(benchmark.run("run-" + run, timings, Optional.empty()));
                 System.out.println(describe(timings.getLast()));
             }
             for (Fault fault : schedule) {
-                Benchmark.Timing calm = benchmark.run("calm-" + timings.size(), Optional.empty());
-                Benchmark.Timing troubled = benchmark.run("troubled-" + timings.size(), Optional.of(fault));
-                timings.addAll(List.of(calm, troubled));
+                Benchmark.Timing calm = benchmark.run("calm-" + timings.size(), timings, Optional.empty());
+                timings.add(calm);
+                Benchmark.Timing troubled = benchmark.run("troubled-" + timings.size(), timings, Optional.of(fault));
+                timings.add(troubled);
                 System.out.println(compare(fault, calm, troubled));
             }
             for (int run = 0; run < timings.size(); run++) {

@@ -26,15 +26,18 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
      */
     public record Timing(double seconds, double cpuSeconds, int struck, JsonNode run) {}
 
-    public Timing run(String key, Optional<Fault> fault) throws IOException, InterruptedException {
+    /** @param earlier the runs so far. They have claimed the same day, so this one replaces the last. */
+    public Timing run(String key, List<Timing> earlier, Optional<Fault> fault) throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(
                 "run",
                 "--json",
-                "--again",
                 "--key",
                 key,
                 "--cluster",
                 cluster.folder().toString()));
+        if (!earlier.isEmpty()) {
+            arguments.add("--replaces=" + earlier.getLast().run().path("key").asString());
+        }
         arguments.addAll(runArguments);
         List<NodeProcess> targets =
                 fault.map(planned -> planned.targets(cluster)).orElse(List.of());

@@ -51,9 +51,9 @@ class SettlementTest {
 
             cluster.close();
             cluster.start();
-            JsonNode batched = settle(cluster, "batched", "--without", "skip-determined-rounds");
+            JsonNode batched = settle(cluster, "batched", "--replaces", "naive", "--without", "skip-determined-rounds");
             assertThat(batched.path("rounds").asInt()).isBetween(2, 4);
-            JsonNode planned = settle(cluster, "planned");
+            JsonNode planned = settle(cluster, "planned", "--replaces", "batched");
             assertThat(planned.path("rounds").asInt()).isEqualTo(1);
             assertThat(planned.path("input_rows")).isEqualTo(naive.get().path("input_rows"));
             assertThat(planned.path("series").path("JRN").path("first").asLong())
@@ -138,7 +138,7 @@ class SettlementTest {
                 .forEachEntry((name, last) -> reference.addAll(List.of("--last", name + "=" + last)));
         Reckon.call(reference.toArray()).expect(0);
         JsonNode run = cluster.call(RunningCluster.join(
-                        List.of("run", SETTLEMENT, "--input", cluster.input(), "--set", DAY, "--key", key, "--again"),
+                        List.of("run", SETTLEMENT, "--input", cluster.input(), "--set", DAY, "--key", key),
                         options))
                 .expect(0)
                 .json();
