@@ -38,7 +38,8 @@ final class GenerateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NightWriter.Written written = NightWriter.write(night.night().withRisingIds(risingIds), folder, night.format, share(share, copies));
+        NightWriter.Written written =
+                NightWriter.write(night.night().withRisingIds(risingIds), folder, night.format, share(share, copies));
         printer.print(
                 written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
         return Main.DONE;

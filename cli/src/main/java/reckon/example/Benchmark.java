@@ -27,14 +27,10 @@ public record Benchmark(LocalCluster cluster, List<String> wrapper, List<String>
     public record Timing(double seconds, double cpuSeconds, int struck, JsonNode run) {}
 
     /** @param earlier the runs so far. They have claimed the same day, so this one replaces the last. */
-    public Timing run(String key, List<Timing> earlier, Optional<Fault> fault) throws IOException, InterruptedException {
+    public Timing run(String key, List<Timing> earlier, Optional<Fault> fault)
+            throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(
-                "run",
-                "--json",
-                "--key",
-                key,
-                "--cluster",
-                cluster.folder().toString()));
+                "run", "--json", "--key", key, "--cluster", cluster.folder().toString()));
         if (!earlier.isEmpty()) {
             arguments.add("--replaces=" + earlier.getLast().run().path("key").asString());
         }

@@ -138,8 +138,7 @@ class SettlementTest {
                 .forEachEntry((name, last) -> reference.addAll(List.of("--last", name + "=" + last)));
         Reckon.call(reference.toArray()).expect(0);
         JsonNode run = cluster.call(RunningCluster.join(
-                        List.of("run", SETTLEMENT, "--input", cluster.input(), "--set", DAY, "--key", key),
-                        options))
+                        List.of("run", SETTLEMENT, "--input", cluster.input(), "--set", DAY, "--key", key), options))
                 .expect(0)
                 .json();
         assertThat(Reckon.call(
