@@ -2,6 +2,7 @@ package reckon.sql;
 
 import java.time.Instant;
 import java.util.Map;
+import reckon.plan.index.Histories;
 
 /**
  * What a pipeline's meaning depends on besides its text and its input.
@@ -9,4 +10,9 @@ import java.util.Map;
  * @param variables the values of {@code getvariable}
  * @param admitted the value of {@code now()}
  */
-public record BindSettings(Map<String, String> variables, Instant admitted, String timeZone) {}
+public record BindSettings(Map<String, String> variables, Instant admitted, String timeZone, Histories histories) {
+    /** For a first run. */
+    public BindSettings(Map<String, String> variables, Instant admitted, String timeZone) {
+        this(variables, admitted, timeZone, Histories.NONE);
+    }
+}

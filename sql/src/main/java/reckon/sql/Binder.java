@@ -41,7 +41,8 @@ public final class Binder {
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
         try {
-            List<Definition> definitions = Script.parse(sql);
+            List<Definition> written = Script.parse(sql);
+            List<Definition> definitions = ClaimedKeys.expand(written, settings.histories());
             return Session.withEmptyDatabase(
                     settings.timeZone(),
                     plain -> plain.withStrictDatabase(settings.timeZone(), session -> {
@@ -50,7 +51,7 @@ public final class Binder {
                                 .flatMap(binder::evidentSources)
                                 .toList());
                         definitions.forEach(definition -> bind(binder, definition, fileName));
-                        return binder.pipeline();
+                        return binder.pipeline(ClaimedKeys.namesIn(written));
                     }));
         } catch (Refusal refusal) {
             throw refusal.in(fileName, 1);

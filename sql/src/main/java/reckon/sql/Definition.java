@@ -19,7 +19,9 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
         TEMP_TABLE,
         TABLE,
         MACRO,
-        CHECK
+        CHECK,
+        /** Its columns are the key, and its body is the name of its table. */
+        INDEX
     }
 
     static Definition check(Fragment query) {
@@ -40,7 +42,7 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
         return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line);
     }
 
-    /** Another macro at the same place in the file. */
+    /** Another statement at the same place in the file. */
     Definition renamed(String otherName, String text) {
         return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line);
     }

@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,11 +22,20 @@ final class Names {
 
     Names(List<Definition> definitions, Steps steps) {
         this.steps = steps;
-        this.mentioned = Definition.mentionedIn(definitions);
+        this.mentioned = new HashSet<>(Definition.mentionedIn(definitions));
         for (Definition definition : definitions) {
             if (isTableOrView(definition) && last.put(definition.key(), definition) == null) {
                 steps.claim(definition.name());
             }
+        }
+    }
+
+    /** Of a statement that is not in the file. */
+    void expect(Definition definition) {
+        if (isTableOrView(definition)) {
+            last.put(definition.key(), definition);
+            mentioned.add(definition.key());
+            steps.claim(definition.name());
         }
     }
 
@@ -104,7 +114,7 @@ final class Names {
                 });
     }
 
-    private Stream<String> outputs() {
+    Stream<String> outputs() {
         return last.values().stream()
                 .filter(table -> table.kind() == Definition.Kind.TABLE)
                 .map(Definition::name);
@@ -115,7 +125,10 @@ final class Names {
         return latest != null && isTableOrView(definition) && latest.place() == definition.place();
     }
 
-    private static boolean isTableOrView(Definition definition) {
-        return definition.kind() != Definition.Kind.MACRO && definition.kind() != Definition.Kind.CHECK;
+    static boolean isTableOrView(Definition definition) {
+        return switch (definition.kind()) {
+            case VIEW, TEMP_TABLE, TABLE -> true;
+            case MACRO, CHECK, INDEX -> false;
+        };
     }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import reckon.plan.Lists;
 import reckon.plan.SourceSpec;
+import reckon.plan.index.Histories;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -25,6 +26,13 @@ record ReferenceStatements(
         Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
+        if (definition.kind() == Definition.Kind.INDEX) {
+            ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(definition));
+            IndexStatement.of(definition, table.columns(), Histories.NONE)
+                    .check()
+                    .forEach(check -> execute(check, true));
+            return;
+        }
         if (definition.kind() == Definition.Kind.CHECK) {
             Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
             if (plan.map(findings::areRowsOf).orElse(true)) {
@@ -85,7 +93,7 @@ record ReferenceStatements(
         String kind = switch (definition.kind()) {
             case TABLE -> "TABLE ";
             case VIEW -> once ? "TEMP TABLE " : "VIEW ";
-            case TEMP_TABLE, CHECK, MACRO -> "TEMP TABLE ";
+            case TEMP_TABLE, CHECK, MACRO, INDEX -> "TEMP TABLE ";
         };
         boolean replaces = definition.replaces() || definition.kind() == Definition.Kind.CHECK;
         session.execute("CREATE " + (replaces ? "OR REPLACE " : "") + kind + name + " AS " + query);

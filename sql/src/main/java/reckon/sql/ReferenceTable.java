@@ -22,7 +22,7 @@ record ReferenceTable(Session session, String name) {
         }
     }
 
-    private List<Column> columns() {
+    List<Column> columns() {
         String described = " FROM (DESCRIBE " + Sql.identifier(name) + ")";
         List<@Nullable String> names = session.column("SELECT column_name" + described);
         List<@Nullable String> types = session.column("SELECT column_type" + described);

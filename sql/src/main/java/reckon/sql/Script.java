@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import reckon.plan.Lists;
 
 /** Splits a pipeline file into statements, and reads what each one defines. */
 final class Script {
@@ -16,7 +17,10 @@ final class Script {
     private static final Pattern FOLDER_NAME = Pattern.compile("[\\p{L}\\p{N}_]([\\p{L}\\p{N}_ .-]*[\\p{L}\\p{N}_])?");
     private static final int FOLDER_NAME_BYTES = 128;
     private static final String STATEMENTS =
-            "a pipeline has only CREATE VIEW, CREATE [TEMP] TABLE ... AS, CREATE MACRO and SELECT";
+            "a pipeline has only CREATE VIEW, CREATE [TEMP] TABLE ... AS, CREATE MACRO, CREATE UNIQUE INDEX and SELECT";
+    private static final String INDEX_FORM =
+            "an index has the form CREATE UNIQUE INDEX name ON table (column, ...); compute any formula in the table";
+    private static final Pattern INDEX_NAME = Pattern.compile("\\w{1,100}");
 
     private final Fragment statement;
     private int next;
@@ -44,7 +48,29 @@ final class Script {
             throw new Refusal(
                     "the pipeline has " + definitions.size() + " statements; the limit is " + Limits.STATEMENTS);
         }
+        Lists.filter(definitions, each -> each.kind() == Definition.Kind.INDEX)
+                .forEach(index -> checkIndex(index, definitions));
         return definitions;
+    }
+
+    private static void checkIndex(Definition index, List<Definition> all) {
+        String name = IndexStatement.tableOf(index);
+        Definition table = null;
+        for (Definition other : all) {
+            if (other.kind() == Definition.Kind.INDEX
+                    && other.key().equals(index.key())
+                    && other.place() < index.place()) {
+                throw new Refusal(
+                        index.line(), "the index " + index.key() + " is already defined at line " + other.line());
+            }
+            table = Names.isTableOrView(other) && other.name().equalsIgnoreCase(name) ? other : table;
+        }
+        if (table == null || table.place() > index.place()) {
+            throw new Refusal(index.line(), "an index must follow the last statement that creates its table, " + name);
+        }
+        if (table.kind() == Definition.Kind.VIEW) {
+            throw new Refusal(index.line(), "an index cannot be on a view; write CREATE TEMP TABLE " + name);
+        }
     }
 
     private Definition read() {
@@ -64,6 +90,9 @@ final class Script {
             expect("exists");
         }
         String name = name(kind);
+        if (kind == Definition.Kind.INDEX) {
+            return index(name, line);
+        }
         if (kind == Definition.Kind.MACRO) {
             return new Definition(kind, name, List.of(), replaces, statement.slice(next, statement.size()), line);
         }
@@ -75,7 +104,39 @@ final class Script {
         return new Definition(kind, name, columns, replaces, statement.slice(next, statement.size()), line);
     }
 
+    private Definition index(String name, int line) {
+        if (!INDEX_NAME.matcher(name).matches()) {
+            throw new Refusal(line, "the name of an index has up to 100 of the characters a to z, 0 to 9 and _");
+        }
+        if (!statement.at(1).is("unique") || !accept("on")) {
+            throw new Refusal(line, INDEX_FORM);
+        }
+        var _ = name(Definition.Kind.INDEX);
+        boolean endsWithList = statement.at(next).is("(") && statement.closing(next) == statement.size() - 1;
+        List<String> columns = endsWithList
+                ? Lists.map(
+                        statement.items(next),
+                        item -> item.size() == 1 && !item.at(0).name().isEmpty()
+                                ? item.at(0).text()
+                                : "")
+                : List.of();
+        if (columns.isEmpty() || columns.contains("")) {
+            throw new Refusal(line, INDEX_FORM);
+        }
+        if (columns.stream()
+                        .map(column -> column.toLowerCase(Locale.ROOT))
+                        .distinct()
+                        .count()
+                < columns.size()) {
+            throw new Refusal(line, "the index " + name + " has a column twice");
+        }
+        return new Definition(Definition.Kind.INDEX, name, columns, false, statement.slice(next - 1, next), line);
+    }
+
     private Definition.Kind kind() {
+        if ((accept("unique") && expect("index")) || accept("index")) {
+            return Definition.Kind.INDEX;
+        }
         boolean temporary = accept("temp") || accept("temporary");
         Token word = statement.at(next++);
         return switch (word.name()) {

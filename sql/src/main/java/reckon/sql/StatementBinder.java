@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.ColumnFactory;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
@@ -19,6 +20,7 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.index.UniqueIndex;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,6 +41,7 @@ final class StatementBinder {
     private final ComparedTexts compared;
     private final WrittenOut writtenOut;
     private final Findings findings;
+    private final List<UniqueIndex> indexes = new ArrayList<>();
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
     /** The views that call {@code error}, themselves or through another view. */
@@ -69,11 +72,11 @@ final class StatementBinder {
         }
     }
 
-    Pipeline pipeline() {
+    Pipeline pipeline(List<String> claimed) {
         if (steps.all().stream().allMatch(step -> step.role() == Role.VIEW)) {
             throw new Refusal("the pipeline has no output; write one with CREATE TABLE name AS SELECT ...");
         }
-        return new Pipeline(tables.sources(), steps.all(), context.columns().nextId());
+        return new Pipeline(tables.sources(), steps.all(), context.columns().nextId(), List.copyOf(indexes), claimed);
     }
 
     /** None if an argument needs an earlier macro, or is wrong; binding the statement will tell which. */
@@ -87,6 +90,10 @@ final class StatementBinder {
     }
 
     void bind(Definition definition) {
+        if (definition.kind() == Definition.Kind.INDEX) {
+            bindIndex(definition);
+            return;
+        }
         Fragment body = definition.body();
         Restrictions.checkText(body, settings.variables());
         writtenOut.check(definition);
@@ -109,6 +116,29 @@ final class StatementBinder {
             findings.note(definition, plan);
             bindQuery(definition, sources, plan);
         }
+    }
+
+    private void bindIndex(Definition definition) {
+        String name = IndexStatement.tableOf(definition);
+        Relation table = tables.read(name);
+        IndexStatement statement = IndexStatement.of(definition, table.slots(), settings.histories());
+        Rel.Read read = (Rel.Read) table.rel();
+        List<Column> keys = Lists.map(
+                IndexStatement.columnsOf(definition, table.slots()),
+                key -> read.origins().get(read.columns().indexOf(key)));
+        KeyOrigins origins = new KeyOrigins(steps.all());
+        origins.refuseDrawn(keys);
+        UniqueIndex index = new UniqueIndex(
+                definition.key(),
+                statement.columns(),
+                names.outputs().filter(name::equalsIgnoreCase).findFirst().orElse(null),
+                origins.constantKeys(read.step(), keys, plain));
+        indexes.add(index);
+        List<Definition> restated = Lists.join(
+                index.constantKeys() == null ? List.of(statement.hiddenTable()) : List.of(),
+                statement.history().decides(index.claims()) ? List.of() : statement.check());
+        restated.forEach(names::expect);
+        restated.forEach(this::bind);
     }
 
     private void defineMacro(Definition macro) {

@@ -3,6 +3,7 @@ package reckon.plan.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,26 @@ public record Claims(
     /** No table of a pipeline can start with a dot. */
     private static final String TABLE_PREFIX = ".claims-";
 
+    /** Folders are named {@code index/id=number}, so that a scan has the number as a column that costs nothing. */
+    public static final String ID = "id";
+
+    /** Where the folders are, in a warehouse that is a folder and in the paths of published sources. */
+    public static final String ROOT = ".reckon/claims/";
+
+    private static final String FILES = "/*.parquet";
+
+    /** The path by which a published source reads the files. */
+    public String glob() {
+        return ROOT + folder + FILES;
+    }
+
+    /** Empty unless the path is a {@link #glob}. */
+    public static Optional<String> folderIn(String glob) {
+        return Optional.of(glob)
+                .filter(path -> path.startsWith(ROOT) && path.endsWith(FILES) && path.contains("="))
+                .map(path -> path.substring(ROOT.length(), path.length() - FILES.length()));
+    }
+
     /** The hidden table to which workers write an index's keys. */
     public static String tableOf(String index) {
         return TABLE_PREFIX + index;
@@ -40,8 +61,8 @@ public record Claims(
                 .map(file -> file.location().substring(file.location().lastIndexOf('/') + 1))
                 .sorted()
                 .collect(Collectors.joining("/"));
-        return filesOfTable.getFirst().table().substring(TABLE_PREFIX.length()) + "-"
-                + UUID.nameUUIDFromBytes(names.getBytes(UTF_8));
+        return filesOfTable.getFirst().table().substring(TABLE_PREFIX.length()) + "/" + ID + "="
+                + (UUID.nameUUIDFromBytes(names.getBytes(UTF_8)).getLeastSignificantBits() & Long.MAX_VALUE);
     }
 
     /** @param files all that the run commits, among which every hidden table has at least one */
