@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -14,10 +13,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.coordinator.PublishedView;
-import reckon.input.PublishedFile;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
+import reckon.s3.S3Address;
 import reckon.sql.ReferenceRun;
 import reckon.sql.RejectTable;
 import reckon.warehouse.Warehouse;
@@ -40,9 +39,12 @@ final class ReferenceCommand implements Callable<Integer> {
     @Option(names = "--last", paramLabel = "SERIES=N", description = "The last published number of a series.")
     Map<String, Long> lastNumbers = new TreeMap<>();
 
-    @Option(names = "--warehouse", paramLabel = "DIR", description = "Where paths that start with published/ lead.")
+    @Option(
+            names = "--warehouse",
+            paramLabel = "PLACE",
+            description = "The folder or s3:// address of the earlier runs.")
     @Nullable
-    Path warehouse;
+    String warehouse;
 
     @Option(names = "--replaces", paramLabel = "KEY", description = "Leave that run out of published/, as run does.")
     @Nullable
@@ -66,35 +68,26 @@ final class ReferenceCommand implements Callable<Integer> {
         if (!Files.isDirectory(Path.of(pipeline.input))) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the input " + pipeline.input + " is not a folder");
         }
+        Optional<Warehouse> history = history();
         ReferenceRun reference = new ReferenceRun(
                 Path.of(pipeline.input),
-                warehouse,
+                warehouse == null || S3Address.matches(warehouse) ? null : Path.of(warehouse),
                 pipeline.variables,
                 lastNumbers,
                 pipeline.timeZone,
                 Runtime.getRuntime().availableProcessors(),
                 keepViews);
         String sql = RejectTable.addTo(pipeline.sql(), maxRejects);
-        Optional<PublishedView> view = earlierRuns();
+        Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, replaces));
         List<String> tables;
         try (ReferenceInput input =
-                new ReferenceInput(Path.of(pipeline.input), published(), out, pipeline.timeZone, this::plan)) {
+                new ReferenceInput(Path.of(pipeline.input), published(), view, out, pipeline.timeZone, this::plan)) {
             input.check(
                     pipeline.file.toString(),
                     sql,
                     pipeline.variables,
-                    expect == null ? List.of() : ExpectedList.read(expect),
-                    spec -> view.map(runs -> runs.filesOf(spec)).orElse(List.of()));
-            tables = reference.run(
-                    pipeline.file.toString(),
-                    sql,
-                    out,
-                    spec -> view.map(runs -> runs.filesOf(spec).stream()
-                                    .map(PublishedFile::path)
-                                    .distinct()
-                                    .toList())
-                            .orElse(spec.globs()),
-                    input);
+                    expect == null ? List.of() : ExpectedList.read(expect));
+            tables = reference.run(pipeline.file.toString(), sql, out, input);
         }
         printer.print(
                 new TreeMap<>(Map.of("output", out.toAbsolutePath().toString(), "tables", tables)),
@@ -115,16 +108,30 @@ final class ReferenceCommand implements Callable<Integer> {
                 here -> here.plan().plan());
     }
 
-    /** A warehouse shows what it shows to a run. Any other folder is searched as DuckDB would. */
-    private Optional<PublishedView> earlierRuns() {
-        return Optional.ofNullable(warehouse)
-                .map(folder -> Warehouse.open(folder.toString()))
-                .filter(opened -> !opened.receipts().isEmpty())
-                .map(opened -> PublishedView.of(opened, replaces));
+    /** Empty for a folder that no cluster has written, such as one of reference outputs. DuckDB searches that. */
+    private Optional<Warehouse> history() {
+        if (warehouse == null) {
+            return Optional.empty();
+        }
+        boolean isFolder = !S3Address.matches(warehouse);
+        if (!isFolder || (!warehouse.isEmpty() && Files.isDirectory(Path.of(warehouse)))) {
+            Optional<Warehouse> written = Optional.of(Warehouse.open(published()))
+                    .filter(opened -> !opened.records().names("").isEmpty()
+                            || !opened.receipts().isEmpty());
+            if (isFolder || written.isPresent()) {
+                return written;
+            }
+        }
+        throw new ReckonException(
+                ReckonException.Kind.USAGE,
+                "There is no warehouse at '" + warehouse + "'. For a first night, leave out --warehouse.");
     }
 
     private String published() {
-        return Objects.requireNonNullElse(warehouse, Path.of(pipeline.input, "published"))
+        if (warehouse != null && S3Address.matches(warehouse)) {
+            return warehouse;
+        }
+        return (warehouse == null ? Path.of(pipeline.input, "published") : Path.of(warehouse))
                 .toAbsolutePath()
                 .toString();
     }

@@ -11,18 +11,18 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import reckon.coordinator.PublishedView;
 import reckon.input.Catalog;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.input.LocalSite;
 import reckon.input.Parallel;
-import reckon.input.PublishedFile;
 import reckon.input.Scanner;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
@@ -35,6 +35,7 @@ import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
 import reckon.plan.night.Spellings;
 import reckon.planner.rewrite.ReadFields;
+import reckon.s3.S3Address;
 import reckon.sql.BindSettings;
 import reckon.sql.Binder;
 import reckon.sql.Databases;
@@ -49,6 +50,8 @@ import reckon.task.SourceCopy;
 final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final LocalSite site = new LocalSite();
     private final String root;
+    private final String warehouse;
+    private final boolean hasHistory;
     private final String timeZone;
     private final Catalog catalog;
     private final Path copies;
@@ -56,28 +59,35 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final Map<SourceSpec, String> tables = new HashMap<>();
     private List<Spellings> spellings = List.of();
 
-    /** @param plan the run's, which is asked for only if some of the input is bad */
-    ReferenceInput(Path input, String warehouse, Path out, String timeZone, Supplier<StagePlan> plan)
+    /**
+     * @param history what the warehouse shows to a run, if a cluster wrote it
+     * @param plan the run's, which is asked for only if some of the input is bad
+     */
+    ReferenceInput(
+            Path input,
+            String warehouse,
+            Optional<PublishedView> history,
+            Path out,
+            String timeZone,
+            Supplier<StagePlan> plan)
             throws IOException {
         root = input.toRealPath().toString();
+        this.warehouse = warehouse;
+        hasHistory = history.isPresent();
         this.timeZone = timeZone;
         this.plan = plan;
         catalog = Catalog.shared(site, root, warehouse);
+        history.ifPresent(runs -> catalog.show(runs::filesOf));
         copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
     }
 
     /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */
-    void check(
-            String file,
-            String sql,
-            Map<String, String> variables,
-            List<ExpectedFile> expected,
-            Function<SourceSpec, List<PublishedFile>> published) {
+    void check(String file, String sql, Map<String, String> variables, List<ExpectedFile> expected) {
         InputFiles files = new InputFiles(root, site, new TreeMap<>());
         Delivery delivery = new Delivery(files, expected);
         Pipeline pipeline;
         try {
-            catalog.show(published);
+
             pipeline = Binder.bind(
                     file, sql, new BindSettings(variables, Instant.now(), timeZone), delivery::foresee, catalog::pin);
         } catch (ReckonException unbound) {
@@ -89,11 +99,19 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     }
 
     @Override
+    public boolean reads(SourceSpec spec) {
+        return hasHistory || !spec.published();
+    }
+
+    private String rootOf(Source source) {
+        return source.spec().published() ? warehouse : root;
+    }
+
+    @Override
     public String tableOf(SourceSpec spec) {
         return tables.computeIfAbsent(spec, _ -> {
             Source source = catalog.pin(spec);
-
-            String files = Sql.list(Lists.map(source.files(), file -> Sql.glob(root + "/" + file.path())));
+            String files = Sql.list(Lists.map(source.files(), file -> Sql.glob(rootOf(source) + "/" + file.path())));
             String direct = "read_parquet(" + files + ", hive_partitioning = false)";
             return isPlain(source, files, direct) ? direct : copyOf(source);
         });
@@ -102,7 +120,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     /** Whether it is Parquet in which DuckDB finds the source's columns and types, and nothing that it may misread or refuse. */
     private boolean isPlain(Source source, String files, String direct) {
         if (source.spec().format() != SourceSpec.Format.PARQUET
-                || !source.spec().options().isEmpty()
+                || S3Address.matches(rootOf(source))
+                || !source.spec().options().keySet().stream().allMatch("columns"::equals)
                 || source.files().stream().anyMatch(file -> file.path().contains("="))
                 || !InputFiles.areAlike(source)) {
             return false;
@@ -111,7 +130,8 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 source.fields(),
                 field -> "CAST(NULL AS " + field.type().sql() + ") AS " + Sql.identifier(field.name()));
         String described = "(SELECT list((column_name, column_type)) FROM (DESCRIBE %s))";
-        try (Connection connection = Databases.open(Databases.Settings.reading(Scanner.readableFolders(root)));
+        try (Connection connection =
+                        Databases.open(Databases.Settings.reading(Scanner.readableFolders(rootOf(source))));
                 Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery("SELECT " + described.formatted("FROM " + direct) + " = "
                         + described.formatted("SELECT " + columns) + " AND NOT EXISTS (FROM parquet_kv_metadata("
@@ -149,7 +169,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                     Path copy = copies.resolve(UUID.randomUUID() + ".parquet");
                     return new Copy(
                             Sql.glob(copy.toString()),
-                            SourceCopy.write(root, source, file, read, filter, timeZone, copy));
+                            SourceCopy.write(rootOf(source), source, file, read, filter, timeZone, copy));
                 });
         List<Spellings> met = Lists.join(spellings, Lists.map(made, Copy::spellings));
         Spellings.requireOneEach(met);

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,10 @@ public record ReferenceRun(
 
     /** Stands in for DuckDB's readers of the input. */
     public interface Reader {
-        /** SQL for a table with the source's rows, from files under the input or the output. */
+        /** Any other source is left to DuckDB. */
+        boolean reads(SourceSpec spec);
+
+        /** SQL for a table with the source's rows, from files under the input, the warehouse or the output. */
         String tableOf(SourceSpec spec);
     }
 
@@ -54,23 +56,18 @@ public record ReferenceRun(
      * @return the names of the tables
      */
     public List<String> run(String fileName, String sql, Path out) {
-        return run(fileName, sql, out, SourceSpec::globs, null);
+        return run(fileName, sql, out, null);
     }
 
-    /** @param earlier the paths in the warehouse for a source under {@code published/} */
-    public List<String> run(
-            String fileName,
-            String sql,
-            Path out,
-            Function<SourceSpec, List<String>> earlier,
-            @Nullable Reader reader) {
+    public List<String> run(String fileName, String sql, Path out, @Nullable Reader reader) {
+
         try {
             Path target = Files.createDirectories(out).toRealPath();
             // A folder such as day=2027-01-04 above the input would become a column, so files are read through links.
             Path links = Files.createTempDirectory("reckon-reference");
             Path spill = target.resolve(".spill-" + links.getFileName());
             try {
-                return run(fileName, sql, target, links, spill, earlier, reader);
+                return run(fileName, sql, target, links, spill, reader);
             } finally {
                 for (Path link : List.of(links.resolve("input"), links.resolve("published"), links)) {
                     Files.deleteIfExists(link);
@@ -84,14 +81,7 @@ public record ReferenceRun(
         }
     }
 
-    private List<String> run(
-            String fileName,
-            String sql,
-            Path out,
-            Path links,
-            Path spill,
-            Function<SourceSpec, List<String>> earlier,
-            @Nullable Reader reader)
+    private List<String> run(String fileName, String sql, Path out, Path links, Path spill, @Nullable Reader reader)
             throws IOException, SQLException {
         if (!Files.isDirectory(input)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the input " + input + " is not a folder");
@@ -122,9 +112,7 @@ public record ReferenceRun(
                     new ComparedTexts(empty, Context.forConstants(session)),
                     new Findings(session),
                     new ReleasedCalls(),
-                    spec -> reader != null && !spec.published()
-                            ? reader.tableOf(spec)
-                            : read(session, spec, spec.published() ? earlier.apply(spec) : spec.globs(), links));
+                    spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links));
             for (Definition definition : definitions) {
                 line = definition.line();
                 StrictCasts.during(session, () -> {
@@ -149,27 +137,27 @@ public record ReferenceRun(
                 + " ELSE 0 END AS BIGINT)";
     }
 
-    private static String read(Session session, SourceSpec spec, List<String> globs, Path links) {
+    private static String read(Session session, SourceSpec spec, Path links) {
         String root = links.resolve(spec.published() ? "published" : "input") + "/";
-        String paths =
-                Sql.list(globs.stream().distinct().map(glob -> root + glob).toList());
+        String paths = Sql.list(
+                spec.globs().stream().distinct().map(glob -> root + glob).toList());
         SortedMap<String, String> options = new TreeMap<>(spec.options());
         String declared = spec.published() ? options.remove("columns") : null;
-        if (declared != null
-                && (globs.isEmpty()
-                        || session.column("FROM glob(" + paths + ")").isEmpty())) {
-            return "(SELECT unnest(json_transform('{}', to_json(" + declared + "))) LIMIT 0)";
+        String option = options.getOrDefault("filename", "false");
+        boolean hasFilename = !option.equals("false") && !option.equals("0");
+        String column = option.startsWith("'") ? Sql.identifier(String.valueOf(session.evaluate(option))) : "filename";
+        if (declared != null && session.column("FROM glob(" + paths + ")").isEmpty()) {
+            return "(SELECT unnest(json_transform('{}', to_json(" + declared + ")))"
+                    + (hasFilename ? ", '' AS " + column : "") + " LIMIT 0)";
         }
         String call = (spec.format() == SourceSpec.Format.PARQUET ? "read_parquet(" : "read_csv(") + paths
                 + options.entrySet().stream()
-                        .map(option -> ", " + Sql.identifier(option.getKey()) + " = " + option.getValue())
+                        .map(each -> ", " + Sql.identifier(each.getKey()) + " = " + each.getValue())
                         .collect(Collectors.joining())
                 + ")";
-        String option = options.getOrDefault("filename", "false");
-        if (option.equals("false") || option.equals("0")) {
+        if (!hasFilename) {
             return call;
         }
-        String column = option.startsWith("'") ? Sql.identifier(String.valueOf(session.evaluate(option))) : "filename";
         String prefix = Sql.literal(spec.published() ? FileReads.PUBLISHED : "");
         return "(SELECT * REPLACE (" + prefix + " || " + column + "[length(" + Sql.literal(root) + ") + 1:] AS "
                 + column + ") FROM " + call + ")";

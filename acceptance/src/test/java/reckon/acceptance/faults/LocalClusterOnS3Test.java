@@ -15,7 +15,7 @@ import reckon.acceptance.cluster.Reckon;
 @Execution(ExecutionMode.CONCURRENT)
 class LocalClusterOnS3Test {
     @Test
-    void publishesToTheBucketWhereCompareReadsIt(@TempDir Path folder) throws IOException {
+    void publishesToTheBucketWhereCompareAndTheReferenceReadIt(@TempDir Path folder) throws IOException {
         Path sql = Files.writeString(folder.resolve("t.sql"), "CREATE TABLE t AS FROM range(3)");
         Path other = Files.writeString(folder.resolve("other.sql"), "CREATE TABLE t AS FROM range(4)");
         Path dir = folder.resolve("cluster");
@@ -39,6 +39,35 @@ class LocalClusterOnS3Test {
                         .expect(0);
                 Reckon.call(store, "compare", folder.resolve("same"), output).expect(0);
                 Reckon.call(store, "compare", folder.resolve("other"), output).expect(1);
+
+                Path later = Files.writeString(
+                        folder.resolve("later.sql"), "CREATE TABLE t AS FROM 'published/a*/t/*.parquet'");
+                Path again = folder.resolve("again");
+                Reckon.call(
+                                store,
+                                "reference",
+                                later,
+                                "--input",
+                                folder,
+                                "--out",
+                                again,
+                                "--warehouse",
+                                Bucket.WAREHOUSE)
+                        .expect(0);
+                Reckon.call(store, "compare", again, output).expect(0);
+                assertThat(Reckon.call(
+                                        store,
+                                        "reference",
+                                        later,
+                                        "--input",
+                                        folder,
+                                        "--out",
+                                        again,
+                                        "--warehouse",
+                                        Bucket.WAREHOUSE + "s")
+                                .expect(2)
+                                .err())
+                        .contains("There is no warehouse at");
             } finally {
                 Reckon.call("cluster", "stop", "--dir", dir);
                 bucket.server.destroy();
