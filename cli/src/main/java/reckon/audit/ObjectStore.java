@@ -119,8 +119,7 @@ record ObjectStore(S3Store store, Duration patience) implements Store {
             try {
                 return request.apply(S3Address.parse(address));
             } catch (ReckonException e) {
-                boolean mayPass =
-                        e.kind() == ReckonException.Kind.TRANSIENT || e.getCause() instanceof NoSuchBucketException;
+                boolean mayPass = e.kind().isTransient() || e.getCause() instanceof NoSuchBucketException;
                 if (!mayPass || Patience.hasPassed(patience, sinceNanos)) {
                     throw e;
                 }

@@ -195,7 +195,7 @@ final class Admission {
                 return run;
             });
         } catch (ReckonException e) {
-            throw e.kind() == ReckonException.Kind.TRANSIENT || StoreRefusal.caused(e) ? notComparable(run, e) : e;
+            throw e.kind().isTransient() || StoreRefusal.caused(e) ? notComparable(run, e) : e;
         }
     }
 

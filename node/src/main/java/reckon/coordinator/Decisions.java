@@ -222,7 +222,7 @@ final class Decisions implements AutoCloseable {
             try {
                 return publisher.writing(work);
             } catch (ReckonException e) {
-                if (e.kind() != ReckonException.Kind.TRANSIENT || closed || System.nanoTime() - giveUp > 0) {
+                if (!e.kind().isTransient() || closed || System.nanoTime() - giveUp > 0) {
                     throw e;
                 }
                 if (tries == 1) {

@@ -108,9 +108,7 @@ final class Replanning implements Chores.Chore {
         if (readsWorkersDisks) {
             return MOST_TRIES_ON_WORKERS;
         }
-        return failure instanceof ReckonException known && known.kind() != ReckonException.Kind.TRANSIENT
-                ? 1
-                : MOST_TRIES;
+        return failure instanceof ReckonException known && !known.kind().isTransient() ? 1 : MOST_TRIES;
     }
 
     private static Submission submissionOf(Run run, PipelineRequest request) {

@@ -119,7 +119,7 @@ public final class WorkerGate {
             return Optional.empty();
         } catch (RuntimeException e) {
             // A store that is down for a moment is no other store.
-            boolean passing = e instanceof ReckonException known && known.kind() == ReckonException.Kind.TRANSIENT;
+            boolean passing = e instanceof ReckonException known && known.kind().isTransient();
             return wasCleared && passing
                     ? Optional.empty()
                     : Optional.of("it cannot use the warehouse " + asked.warehouse() + ": " + e.getMessage());

@@ -19,7 +19,14 @@ public final class ReckonException extends RuntimeException {
         /** Another attempt may succeed. */
         TRANSIENT,
         /** This machine lacks an input file, or may not read it. Another machine may have it. */
-        UNREADABLE
+        UNREADABLE,
+        /** The store asks for fewer requests. That says nothing of the task or the machine, so the work can wait. */
+        THROTTLED;
+
+        /** Whether the same work may succeed on the same machine later. */
+        public boolean isTransient() {
+            return this == TRANSIENT || this == THROTTLED;
+        }
     }
 
     private final Kind kind;

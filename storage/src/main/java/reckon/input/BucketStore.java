@@ -79,7 +79,7 @@ final class BucketStore implements Store {
                     object -> listing.notice(log + object.address().key().substring(prefix.length())));
         } catch (ReckonException e) {
             // Credentials may reach no further than the input.
-            if (e.kind() == ReckonException.Kind.TRANSIENT) {
+            if (e.kind().isTransient()) {
                 throw e;
             }
         }

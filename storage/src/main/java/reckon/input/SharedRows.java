@@ -91,7 +91,7 @@ public final class SharedRows implements AutoCloseable {
             List<Field> common = among(fieldsOf(earlier), own);
             return common.isEmpty() ? Likeness.UNRELATED : compare(earlier, later, common, among(times, common));
         } catch (ReckonException e) {
-            if (e.kind() == ReckonException.Kind.TRANSIENT) {
+            if (e.kind().isTransient()) {
                 throw e;
             }
             return Likeness.ALIKE;

@@ -22,10 +22,12 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.internal.AwsErrorCode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
@@ -160,7 +162,7 @@ final class Gateways {
                     credentials.searchAgain();
                 }
                 if (!(isPassing(e) || mayLackProvider) || attempt == MAX_ATTEMPTS) {
-                    throw failure(isPassing(e) ? Kind.TRANSIENT : Kind.DATA, what, e);
+                    throw failure(kindOf(e), what, e);
                 }
             } catch (SdkException | IOException | UncheckedIOException e) {
                 if (Thread.currentThread().isInterrupted()) {
@@ -202,17 +204,27 @@ final class Gateways {
         return better.isEmpty() ? gateways : better;
     }
 
+    private static Kind kindOf(S3Exception e) {
+        // The answer to a HEAD has no body, and so no code.
+        if (e.isThrottlingException() || e.statusCode() == HttpStatusCode.SERVICE_UNAVAILABLE) {
+            return Kind.THROTTLED;
+        }
+        return isPassing(e) ? Kind.TRANSIENT : Kind.DATA;
+    }
+
     /**
-     * An error without a code broke off, and could be any. 409 is a race of two conditional writes. The named errors
-     * are uploads that were cut off or damaged.
+     * What the SDK would retry, and more. An error without a code broke off, and could be any. 409 is a race of two
+     * conditional writes. The named errors are uploads that were cut off or damaged.
      */
     private static boolean isPassing(S3Exception e) {
         String code = codeOf(e);
         return code.isEmpty()
                 || hasExpired(e)
+                || e.isThrottlingException()
+                || AwsErrorCode.isRetryableErrorCode(code)
                 || e.statusCode() >= 500
-                || List.of(408, 409, 429).contains(e.statusCode())
-                || List.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
+                || List.of(408, 409).contains(e.statusCode())
+                || List.of("IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
                         .contains(code);
     }
 
@@ -275,7 +287,7 @@ final class Gateways {
                         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                         .serviceConfiguration(it -> it.chunkedEncodingEnabled(false))
                         .putAuthScheme(new SigningByChecksum())
-                        .httpClient(http);
+                        .httpClient(new ErrorBodies(http));
                 client = endpoint == null
                         ? builder.build()
                         : builder.endpointOverride(endpoint)

@@ -148,11 +148,12 @@ public final class S3Store {
     public Optional<Long> bytesOfPart(S3Address object, String version, int part) {
         return gateways.race("find the parts of " + object, client -> {
             try {
-                return Optional.ofNullable(client.headObject(it -> it.bucket(object.bucket())
+                return Optional.of(client.headObject(it -> it.bucket(object.bucket())
                                 .key(object.key())
                                 .partNumber(part)
-                                .ifMatch(version))
-                        .contentLength());
+                                .ifMatch(version)))
+                        .filter(head -> head.eTag() != null)
+                        .map(HeadObjectResponse::contentLength);
             } catch (S3Exception e) {
                 // Not every store knows this request, and a run can do without the answer.
                 return Optional.empty();
@@ -286,7 +287,7 @@ public final class S3Store {
                 uploads.request(object, body).ifNoneMatch("*").build();
         return gateways.race("write " + object, client -> {
             try {
-                client.putObject(request, body);
+                Uploads.confirmed(client.putObject(request, body).eTag());
                 return true;
             } catch (S3Exception e) {
                 if (e.statusCode() == PRECONDITION_FAILED) {

@@ -63,6 +63,7 @@ final class StoreRehearsal {
     private static void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+            exchange.getResponseHeaders().add("ETag", "version");
             if (exchange.getRequestMethod().equals("GET")) {
                 exchange.sendResponseHeaders(OK, READ_BYTES);
                 exchange.getResponseBody().write(new byte[READ_BYTES]);

@@ -1,6 +1,7 @@
 package reckon.s3;
 
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -80,9 +82,10 @@ final class Uploads {
         return gateways.race(
                 "write " + first, size < LEAST_PROBED_BYTES ? turn : gateways.quickestTurn(turn), race, client -> {
                     S3Address object = isFirst.getAndSet(false) ? first : names.get();
-                    client.putObject(
-                            request.toBuilder().key(object.key()).build(),
-                            body(() -> watched(content.get(), race), size));
+                    confirmed(client.putObject(
+                                    request.toBuilder().key(object.key()).build(),
+                                    body(() -> watched(content.get(), race), size))
+                            .eTag());
                     return object;
                 });
     }
@@ -123,7 +126,17 @@ final class Uploads {
 
     void put(S3Address object, RequestBody body) {
         PutObjectRequest request = request(object, body).build();
-        gateways.call("write " + object, client -> client.putObject(request, body));
+        gateways.call(
+                "write " + object,
+                client -> confirmed(client.putObject(request, body).eTag()));
+    }
+
+    /** Only an ETag says that the store has the bytes. A proxy may answer 200 with a page of its own. */
+    static String confirmed(@Nullable String version) throws EOFException {
+        if (version == null) {
+            throw new EOFException("the answer has no ETag");
+        }
+        return version;
     }
 
     PutObjectRequest.Builder request(S3Address object, RequestBody body) {
@@ -177,16 +190,16 @@ final class Uploads {
         RequestBody body = body(file, (number - 1) * partBytes, length);
         String md5 = md5(body);
         String version = gateways.call(
-                        "write part " + number + " of " + object,
-                        client -> client.uploadPart(
+                "write part " + number + " of " + object,
+                client -> confirmed(client.uploadPart(
                                 it -> it.bucket(object.bucket())
                                         .key(object.key())
                                         .uploadId(id)
                                         .partNumber(number)
                                         .contentMD5(md5)
                                         .overrideConfiguration(deadlineFor(length)),
-                                body))
-                .eTag();
+                                body)
+                        .eTag()));
         return CompletedPart.builder().partNumber(number).eTag(version).build();
     }
 

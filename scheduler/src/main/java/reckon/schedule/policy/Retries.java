@@ -37,7 +37,7 @@ public final class Retries {
         return switch (kind) {
             case USAGE, DATA -> OptionalLong.empty();
             case DISK_FULL, MEMORY -> OptionalLong.of(0);
-            case TRANSIENT, UNREADABLE ->
+            case TRANSIENT, THROTTLED, UNREADABLE ->
                 OptionalLong.of(failures <= 1 ? 0 : FIRST_PAUSE_MILLIS << (2 * (failures - 2)));
         };
     }
