@@ -43,7 +43,8 @@ final class Experiments {
             case "schedules" ->
                 schedules(
                         size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
-            case "barrier" -> barrier(size);
+            case "outages" -> outages(size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
+ case "barrier" -> barrier(size);
             case "whole" -> retriedWhole(size, Integer.parseInt(arguments[2]));
             case "modes" -> modes(size, Integer.parseInt(arguments[2]));
             case "leader" -> leaderCost(manyWorkers(size));
@@ -107,6 +108,21 @@ final class Experiments {
                                     night.simulation.workedSeconds);
                 })
                 .forEachOrdered(System.out::println);
+    }
+
+    private static void outages(int machines, int nights, List<String> only) {
+        for (Outage outage : Outage.values()) {
+            if (only.isEmpty() || only.contains(outage.name())) {
+                List<String> cells = IntStream.rangeClosed(1, nights).parallel().mapToObj(seed -> {
+                    Scenario night = outage.on(machines, seed);
+                    int excluded = ExclusionTest.excluded(night).size();
+                    return night.run.isPublished()
+                       ? "%.1f s (%.0f%% redone, %d excluded)".formatted(night.seconds(), 100 * night.redoneShare(), excluded)
+                       : "failed";
+                }).toList();
+                System.out.printf("%-34s %s%n", outage, String.join(", ", cells));
+            }
+        }
     }
 
     /** The time of one stage of 60 s a worker over 60 s, with the work cut into so many tasks a worker. */

@@ -62,6 +62,12 @@ final class Faults {
                 seconds);
     }
 
+    /** No message passes between the two groups. Both still reach all others. */
+    void cutBetween(Collection<Machine> some, Collection<Machine> others, double seconds) {
+        cut("cut " + some.stream().map(machine -> machine.name).toList() + " from " + others.size(),
+                (from, to) -> (some.contains(from.machine) && others.contains(to.machine)) || (some.contains(to.machine) && others.contains(from.machine)), seconds);
+    }
+
     void cut(String name, BiPredicate<Node, Node> drops, double seconds) {
         simulation.network.cuts.add(drops);
         fire(name, seconds, () -> simulation.network.cuts.remove(drops));
