@@ -25,15 +25,7 @@ class CostlyFaultsTest {
         return plan;
     }
 
-    @Test
-    void aRunOutlastsACutThatHidesAllCopiesOfAFile() {
-        Scenario night = new Scenario(EIGHT, exchange(Mode.KEEP, 1).build(), 1)
-                .at(0.1, s -> s.faults.isolate(List.of(s.machine(3)), 25))
-                .run();
-        assertThat(night.run.failures).allMatch(failure -> failure.contains("No machine with input file"));
-        ExpectedToFail.because(
-                "it fails after 15 s", () -> assertThat(night.run.failures).isEmpty());
-    }
+    
 
     @Test
     void aRunWhoseTaskHangsWhereverItRunsEnds() {

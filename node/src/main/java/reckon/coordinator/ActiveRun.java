@@ -30,7 +30,7 @@ record ActiveRun(Run run, Execution execution, AdmittedPlan plan, String warehou
         List<RoundItem> agreed = execution.agreed().values().stream()
                 .map(item -> new RoundItem(item.name(), item.digest(), item.choice()))
                 .toList();
-        return new RunRequest(stages(), settings(), agreed);
+        return new RunRequest(stages(), settings(), agreed, run.state().isUndecided() && run.deadlineMillis() != 0);
     }
 
     /** A run that is made again is held to the record of what it read, so its input may be a copy. */

@@ -18,7 +18,7 @@ final class Session {
     private static final long FORGET_TERM_MILLIS = 30_000;
 
     private static final long STRANDED_FROM_MILLIS = 1_500;
-    /** Workers that no leader can reach must not keep the leadership rotating, or their runs would never fail. */
+    /** Workers that no leader can reach must not keep the leadership rotating for ever. */
     private static final long STRANDED_UNTIL_MILLIS = 20_000;
 
     final WorkerInfo worker;

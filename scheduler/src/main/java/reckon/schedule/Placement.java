@@ -1,5 +1,7 @@
 package reckon.schedule;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,8 +17,7 @@ import reckon.protocol.RunShape.Spread;
 /** Decides which worker runs which task. */
 final class Placement {
     private static final int MOST_ATTEMPTS = 24;
-    private static final long MACHINE_WAIT_MILLIS = 15_000;
-    private static final long WORKER_WAIT_MILLIS = 45_000;
+    
 
     private final Run run;
     private final InputSources sources;
@@ -24,8 +25,10 @@ final class Placement {
     private final NextTask next;
     /** Queued since the last {@link #offer}. */
     private final List<Task> fresh = new ArrayList<>();
-    /** Tasks that no worker can run, and since when. */
-    private final Map<Task, Long> parked = new LinkedHashMap<>();
+    /** Tasks that no worker can run. */
+ private final SequencedSet<Task> parked = new LinkedHashSet<>();
+
+ private boolean hasNewWorker;
 
     Placement(Run run) {
         this.run = run;
@@ -40,7 +43,7 @@ final class Placement {
             member = preferred(task);
         }
         if (member == null) {
-            parked.putIfAbsent(task, run.now);
+            parked.add(task);
             return;
         }
         parked.remove(task);
@@ -209,23 +212,16 @@ final class Placement {
                 .reduce("its output was lost each time", (_, later) -> later);
     }
 
-    /** Returns a task for which there has been no worker for too long. */
-    @Nullable
-    Task retryParked() {
-        // Without a worker, each task would search them all in vain.
-        boolean hasWorker = !parked.isEmpty() && run.members.all().stream().anyMatch(run::isUsable);
-        for (Map.Entry<Task, Long> entry : new LinkedHashMap<>(parked).entrySet()) {
-            Task task = entry.getKey();
-            if (hasWorker) {
-                queue(task);
-            }
-            long patienceMillis = lacksMachine(task) ? MACHINE_WAIT_MILLIS : WORKER_WAIT_MILLIS;
-            if (task.queuedAt == null && run.now - entry.getValue() > patienceMillis) {
-                return task;
-            }
-        }
-        return null;
-    }
+    void workerCame() { hasNewWorker = true; }
+
+ void retryParked() {
+   if (hasNewWorker) { hasNewWorker = false; List.copyOf(parked).forEach(this::queue); }
+ }
+
+ /** Whether the run could be made from its input with the workers that are here now. */
+ boolean couldStartAgain() {
+   return run.members.aliveCount() > 0 && run.stages.stream().flatMap(stage -> stage.tasks.stream()).noneMatch(this::lacksMachine);
+ }
 
     private boolean lacksMachine(Task task) {
         return task.machines != null && task.machines.stream().noneMatch(this::isMachineAlive);
@@ -233,7 +229,7 @@ final class Placement {
 
     @Nullable
     Task firstParked() {
-        return parked.isEmpty() ? null : parked.keySet().iterator().next();
+        return parked.isEmpty() ? null : parked.getFirst();
     }
 
     String whyParked(Task task) {

@@ -1,5 +1,8 @@
 package reckon.schedule;
 
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +32,8 @@ final class Recovery {
     private final LinkJudge links = new LinkJudge();
     private final Set<Member> starved = new LinkedHashSet<>();
     private final List<Retry> retries = new ArrayList<>();
-    private Set<String> announced = Set.of();
+    private final Map<Task, String> throttled = new LinkedHashMap<>();
+private Set<String> announced = Set.of();
     private long nextAnnouncementMillis;
     private String diskFullCause = "";
 
@@ -44,6 +48,12 @@ final class Recovery {
         run.close(attempt, State.FAILED, cause);
         run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
         Kind kind = failure.kind();
+ if (kind == Kind.THROTTLED) {
+   task.excused++;
+   throttled.put(task, cause);
+   retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+   return;
+ }
         if (kind == Kind.MEMORY) {
             if (Retries.isTooLarge(++task.shortages) && task.live.isEmpty()) {
                 run.fail(kind, cause);
@@ -89,7 +99,13 @@ final class Recovery {
         }
     }
 
-    void diskFull(Member member, String cause) {
+    /** For people, while a task that the store has turned away has yet to succeed. */
+ Optional<String> throttlingStore() {
+   return throttled.entrySet().stream().filter(entry -> entry.getKey().throttles > 0).findFirst()
+      .map(entry -> "the store, which asks for fewer requests (" + entry.getValue() + ")");
+ }
+
+ void diskFull(Member member, String cause) {
         diskFullCause = "on worker " + member.info.id() + ": " + cause;
         exclude(member, Reason.DISK_FULL, "its disk is full");
     }

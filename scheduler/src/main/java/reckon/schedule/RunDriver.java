@@ -19,7 +19,7 @@ final class RunDriver {
 
     private static final long LONGEST_TAKE_OVER_MILLIS = 30_000;
     private static final long RELAY_MILLIS = 5_000;
-    private static final long STANDSTILL_MILLIS = 300_000;
+    
 
     final Run run;
     private final Placement placement;
@@ -29,6 +29,7 @@ final class RunDriver {
     private final Balancer balancer;
     private final LateUploads lateUploads;
     private final Progress progress;
+private final Standstill standstill;
     private final Order.Begin begin;
     private final long begunMillis;
     /** The workers of the roster whose inventory a new leader still lacks. */
@@ -36,7 +37,7 @@ final class RunDriver {
 
     private boolean takingOver;
     private long lastInventoryMillis;
-    private long movedMillis;
+    
 
     RunDriver(Run run) {
         this.run = run;
@@ -51,7 +52,7 @@ final class RunDriver {
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
         begunMillis = run.now;
-        movedMillis = run.now;
+standstill = new Standstill(run.request.hasDeadline(), run.now);
     }
 
     void beginAfresh() {
@@ -84,6 +85,7 @@ final class RunDriver {
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
+placement.workerCame();
         results.reconcile(
                 member,
                 holding == null ? List.of() : holding.results(),
@@ -130,7 +132,6 @@ final class RunDriver {
     }
 
     private void storing(Attempt attempt, Report.Storing storing) {
-        movedMillis = run.now;
         computed(attempt, attempt.workedMillis(run.now));
         attempt.task.stage.storeLoad.begin(run.now);
         results.storing(attempt, storing.blocks());
@@ -162,7 +163,7 @@ final class RunDriver {
             }
         });
         run.exclusions.succeeded(member);
-        movedMillis = run.now;
+        standstill.moved(run.now);
         String replica = finished.replica();
         results.accept(member, finished.result(), replica == null ? null : run.members.alive(replica), true);
         if (!takingOver && run.stages.get(finished.result().stage()).isComplete()) {
@@ -171,7 +172,7 @@ final class RunDriver {
     }
 
     void decided(List<String> accepted, List<String> rejected) {
-        movedMillis = run.now;
+        standstill.moved(run.now);
         progress.decided(accepted, rejected);
     }
 
@@ -184,10 +185,7 @@ final class RunDriver {
         }
         recovery.tick();
         run.tallies.tick();
-        Task parked = placement.retryParked();
-        if (parked != null) {
-            recovery.giveUp(placement.whyParked(parked));
-        }
+        placement.retryParked();
         Task choice = lineage.choiceLostForGood();
         if (choice != null && run.stop()) {
             run.effects.restart(
@@ -204,14 +202,13 @@ final class RunDriver {
                 > Math.min(Math.max(leastMillis, arrivingMillis * 3 / 2), LONGEST_TAKE_OVER_MILLIS);
     }
 
-    /** The last resort, for a wait that no other deadline covers. Other runs' tasks may hold the slots for long. */
+    /** Other runs' tasks may hold the slots for long. A task that the store keeps turning away is no movement. */
     private void failAtStandstill() {
-        if (run.live.stream().anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING)
-                || run.members.load()
-                        > run.live.stream().filter(Attempt::takesSlot).count()) {
-            movedMillis = run.now;
-        } else if (run.now - movedMillis > STANDSTILL_MILLIS) {
-            recovery.giveUp("Nothing ran for " + STANDSTILL_MILLIS / 1000 + " s while waiting for " + waitingFor());
+        if (run.live.stream().anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING && attempt.task.throttles == 0)
+                || run.members.load() > run.live.stream().filter(Attempt::takesSlot).count()) {
+            standstill.moved(run.now);
+        } else if (standstill.isTooLong(run.now)) {
+            recovery.giveUp(Standstill.gaveUp(waitingFor()));
         }
     }
 
@@ -230,7 +227,9 @@ final class RunDriver {
         if (takingOver) {
             return "the workers to tell the new leader what they hold";
         }
-        Task parked = placement.firstParked();
-        return parked == null ? RunSummary.waitingFor(run) : "a worker (" + placement.whyParked(parked) + ")";
+        if (run.members.aliveCount() == 0 && !run.over) {
+ return RunSummary.WORKERS; }
+ Task parked = placement.firstParked();
+ return parked == null ? recovery.throttlingStore().orElseGet(() -> RunSummary.waitingFor(run)) : "a worker (" + placement.whyParked(parked) + ")";
     }
 }

@@ -10,7 +10,9 @@ import reckon.schedule.AttemptView.State;
 
 /** A run's state for people. */
 final class RunSummary {
-    private RunSummary() {}
+    static final String WORKERS = "workers";
+
+private RunSummary() {}
 
     static RunView view(Run run, String waitingFor) {
         double all = 0;

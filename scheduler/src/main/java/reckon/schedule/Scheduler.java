@@ -37,7 +37,7 @@ public final class Scheduler {
 
     private static final long ASK_AGAIN_MILLIS = 300;
 
-    private static final long NO_WORKERS_MILLIS = 30_000;
+    
     /** By then the host has started every run that it takes over, so the workers' other runs are left-overs. */
     private static final long ORPHAN_MILLIS = 30_000;
 
@@ -46,11 +46,11 @@ public final class Scheduler {
     /** A run that waits for workers, or for its shape. */
     private static final class Pending {
         final RunRequest request;
+ final Standstill standstill;
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
-        Pending(RunRequest request) {
-            this.request = request;
+        Pending(RunRequest request, long now) { this.request = request; this.standstill = new Standstill(request.hasDeadline(), now);
         }
     }
 
@@ -66,7 +66,7 @@ public final class Scheduler {
     private final SequencedSet<String> ended = new LinkedHashSet<>();
     private long now;
     private long tickMillis;
-    private long staffedMillis;
+    
 
     /** @param address this leader's, which workers send to */
     public Scheduler(String address, long term, Topology topology, long nowMillis, Effects effects) {
@@ -97,8 +97,7 @@ public final class Scheduler {
         end(request.runId(), nowMillis);
         ended.remove(request.runId());
 
-        staffedMillis = now;
-        pending.put(request.name(), new Pending(request));
+        pending.put(request.name(), new Pending(request, now));
         beginPending();
         dispatch(null);
     }
@@ -156,8 +155,7 @@ public final class Scheduler {
             members.prune(now);
         }
         tickMillis = now;
-        watchStaffing();
-        if (runs.isEmpty() && pending.isEmpty()) {
+        stranded.tick(now); if (runs.isEmpty() && pending.isEmpty()) {
             introductions.tick(now);
         }
         beginPending();
@@ -193,7 +191,7 @@ public final class Scheduler {
     /** Empty for a run that was not started, or has been ended. It takes time in proportion to the tasks. */
     public Optional<RunView> view(String runId) {
         if (pending.values().stream().anyMatch(run -> run.request.runId().equals(runId))) {
-            return Optional.of(new RunView(0, "workers", List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
+            return Optional.of(new RunView(0, RunSummary.WORKERS, List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
         }
         return driver(runId).map(driver -> RunSummary.view(driver.run, driver.waitingFor()));
     }
@@ -244,7 +242,10 @@ public final class Scheduler {
             List<Member> holders = members.all().stream()
                     .filter(member -> member.alive && member.runs.contains(name))
                     .toList();
-            if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
+            if (run.standstill.isTooLong(now)) {
+ pending.remove(name);
+ effects.failed(run.request.runId(), run.request.execution(), Kind.TRANSIENT, Standstill.gaveUp(RunSummary.WORKERS));
+ } else if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
                 begin(run.request, RunShape.of(name, members.term(), members.roster(), run.request.plan(), topology))
                         .beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
@@ -261,18 +262,7 @@ public final class Scheduler {
         return driver;
     }
 
-    private void watchStaffing() {
-        stranded.tick(now);
-        staffedMillis = members.aliveCount() > 0 ? now : staffedMillis;
-        if (now - staffedMillis > NO_WORKERS_MILLIS) {
-            String cause = "No worker has been reachable for " + NO_WORKERS_MILLIS / 1000 + " s";
-            going().forEach(driver -> driver.run.fail(Kind.TRANSIENT, cause));
-            pending.values()
-                    .forEach(
-                            run -> effects.failed(run.request.runId(), run.request.execution(), Kind.TRANSIENT, cause));
-            pending.clear();
-        }
-    }
+    
 
     private final class WorkerEvents implements Membership.Listener {
         @Override

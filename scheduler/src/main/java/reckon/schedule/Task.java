@@ -62,7 +62,10 @@ final class Task {
     /** Those of its attempts that lacked memory. */
     int shortages;
 
-    int losses;
+    /** Its latest attempts in a row that the store turned away. */
+ int throttles;
+
+ int losses;
     /** Those of its attempts that were given up for a slow link. */
     int slowLinks;
 

@@ -125,7 +125,7 @@ final class SimulatedCoordinator extends Node {
                     .toList();
             var settings = new RunSettings(run.id(), "", "", "UTC", execution.series(), execution.number());
             started.add(run.id());
-            var request = new RunRequest(submission.tasks.plan, settings, agreed);
+            var request = new RunRequest(submission.tasks.plan, settings, agreed, run.deadlineMillis() != 0);
             schedule(own -> own.start(request, events.millis()));
         }
 

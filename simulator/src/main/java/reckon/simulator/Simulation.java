@@ -49,6 +49,8 @@ final class Simulation {
     BiFunction<SimulatedWorker, Job, Upload> upload = (_, _) -> Upload.PROMPT;
     BiFunction<SimulatedWorker, FoldStep, SimulatedFolds.Fate> foldFate = (_, _) -> SimulatedFolds.Fate.ROOM;
     double rejectedShare;
+    /** Of every run, or 0. The scheduler only has to know that there is one, and nothing here enforces it. */
+    long deadlineMillis;
     /** How often a client submits a failed key again. */
     int resubmissions;
     /** A client gives up at the failure of a run that was admitted from this time on. */
@@ -175,7 +177,7 @@ final class Simulation {
         SimulatedCoordinator leader = consensus.leader();
         if (leader != null && (run == null || hasFailed)) {
             var admit = new Command.Admit(
-                    submission.key, submission.key, submission.drawsNumbers, false, events.millis(), 0, new byte[0]);
+                    submission.key, submission.key, submission.drawsNumbers, false, events.millis(), deadlineMillis, new byte[0]);
             leader.handle(() -> leader.admit(admit));
         }
         events.after(CLIENT_SECONDS, () -> follow(submission, run != null && hasFailed ? run.id() : failedRunId));

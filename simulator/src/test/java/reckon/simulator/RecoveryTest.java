@@ -300,23 +300,7 @@ class RecoveryTest {
                 .isLessThan(3);
     }
 
-    @Test
-    void withoutWorkersTheRunFailsInBoundedTime() {
-        Scenario night = scenario(exchange(Mode.KEEP, 0).build())
-                .at(1, s -> s.simulation.machines.forEach(machine -> s.faults.destroy(machine, Faults.FOR_GOOD)))
-                .run();
-        assertThat(night.run.failures).singleElement().asString().contains("No worker");
-        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
-                .isLessThan(40);
-    }
-
-    @Test
-    void aLostInputFileFailsTheRunByName() {
-        Scenario night = scenario(exchange(Mode.KEEP, 1).build())
-                .at(0.1, s -> s.faults.destroy(s.machine(3), Faults.FOR_GOOD))
-                .run();
-        assertThat(night.run.failures).singleElement().asString().containsPattern("input file f(3|11|19|27) .* m3");
-    }
+    
 
     @Test
     void aLeaderThatCannotReachTheWorkersHandsOver() {
@@ -349,12 +333,11 @@ class RecoveryTest {
     @Test
     void workersThatHearNoCoordinatorDoNotRotateTheLeadershipForEver() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
-                .at(1, s -> s.faults.cut("deaf workers", (_, to) -> to instanceof SimulatedWorker, Faults.FOR_GOOD))
-                .run();
-        assertThat(night.simulation.consensus.term()).isGreaterThan(2);
-        assertThat(night.run.failures).singleElement().asString().contains("No worker");
-        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
-                .isLessThan(60);
+                .at(1, s -> s.faults.cut("deaf workers", (_, to) -> to instanceof SimulatedWorker, Faults.FOR_GOOD));
+ long[] termAfterHalfAMinute = {0};
+ night.at(30, s -> termAfterHalfAMinute[0] = s.simulation.consensus.term()).runFor(3_630);
+ assertThat(night.simulation.consensus.term()).isGreaterThan(2).isEqualTo(termAfterHalfAMinute[0]);
+ assertThat(night.run.failures).singleElement().asString().contains("an hour of waiting for workers");
     }
 
     @Test
