@@ -25,8 +25,6 @@ class CostlyFaultsTest {
         return plan;
     }
 
-    
-
     @Test
     void aRunWhoseTaskHangsWhereverItRunsEnds() {
         var plan = new PlanBuilder();

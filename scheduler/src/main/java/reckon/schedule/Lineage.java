@@ -166,7 +166,7 @@ final class Lineage {
         run.setWanted(task, false);
         placement.unqueue(task);
         task.urgent = false;
-task.throttles = 0;
+        task.throttles = 0;
         lostChoices.remove(task);
         task.excused += task.live.size();
         List.copyOf(task.live).forEach(other -> run.cancel(other, State.OVERTAKEN, "another attempt was first"));
@@ -270,13 +270,14 @@ task.throttles = 0;
     }
 
     /**
- * An agreed choice that is needed and has been gone for a while. A run that would have to wait for absent machines anyway
- * waits with its work, since they may bring the choice back.
- */
- @Nullable Task choiceLostForGood() {
- if (!lostChoices.isEmpty() && !placement.couldStartAgain()) {
-    lostChoices.replaceAll((_, _) -> run.now);
- }
+     * An agreed choice that is needed and has been gone for a while. A run that would have to wait for absent machines anyway
+     * waits with its work, since they may bring the choice back.
+     */
+    @Nullable
+    Task choiceLostForGood() {
+        if (!lostChoices.isEmpty() && !placement.couldStartAgain()) {
+            lostChoices.replaceAll((_, _) -> run.now);
+        }
         return lostChoices.entrySet().stream()
                 .filter(entry -> run.now - entry.getValue() > CHOICE_WAIT_MILLIS)
                 .map(Map.Entry::getKey)

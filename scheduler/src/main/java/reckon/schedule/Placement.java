@@ -1,12 +1,10 @@
 package reckon.schedule;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,6 @@ import reckon.protocol.RunShape.Spread;
 /** Decides which worker runs which task. */
 final class Placement {
     private static final int MOST_ATTEMPTS = 24;
-    
 
     private final Run run;
     private final InputSources sources;
@@ -26,9 +23,9 @@ final class Placement {
     /** Queued since the last {@link #offer}. */
     private final List<Task> fresh = new ArrayList<>();
     /** Tasks that no worker can run. */
- private final SequencedSet<Task> parked = new LinkedHashSet<>();
+    private final SequencedSet<Task> parked = new LinkedHashSet<>();
 
- private boolean hasNewWorker;
+    private boolean hasNewWorker;
 
     Placement(Run run) {
         this.run = run;
@@ -212,16 +209,22 @@ final class Placement {
                 .reduce("its output was lost each time", (_, later) -> later);
     }
 
-    void workerCame() { hasNewWorker = true; }
+    void workerCame() {
+        hasNewWorker = true;
+    }
 
- void retryParked() {
-   if (hasNewWorker) { hasNewWorker = false; List.copyOf(parked).forEach(this::queue); }
- }
+    void retryParked() {
+        if (hasNewWorker) {
+            hasNewWorker = false;
+            List.copyOf(parked).forEach(this::queue);
+        }
+    }
 
- /** Whether the run could be made from its input with the workers that are here now. */
- boolean couldStartAgain() {
-   return run.members.aliveCount() > 0 && run.stages.stream().flatMap(stage -> stage.tasks.stream()).noneMatch(this::lacksMachine);
- }
+    /** Whether the run could be made from its input with the workers that are here now. */
+    boolean couldStartAgain() {
+        return run.members.aliveCount() > 0
+                && run.stages.stream().flatMap(stage -> stage.tasks.stream()).noneMatch(this::lacksMachine);
+    }
 
     private boolean lacksMachine(Task task) {
         return task.machines != null && task.machines.stream().noneMatch(this::isMachineAlive);

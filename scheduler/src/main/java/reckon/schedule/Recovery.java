@@ -1,11 +1,11 @@
 package reckon.schedule;
 
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -33,7 +33,7 @@ final class Recovery {
     private final Set<Member> starved = new LinkedHashSet<>();
     private final List<Retry> retries = new ArrayList<>();
     private final Map<Task, String> throttled = new LinkedHashMap<>();
-private Set<String> announced = Set.of();
+    private Set<String> announced = Set.of();
     private long nextAnnouncementMillis;
     private String diskFullCause = "";
 
@@ -48,12 +48,12 @@ private Set<String> announced = Set.of();
         run.close(attempt, State.FAILED, cause);
         run.note(task + " failed on worker " + attempt.member.info.id() + ": " + cause);
         Kind kind = failure.kind();
- if (kind == Kind.THROTTLED) {
-   task.excused++;
-   throttled.put(task, cause);
-   retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
-   return;
- }
+        if (kind == Kind.THROTTLED) {
+            task.excused++;
+            throttled.put(task, cause);
+            retry(task, Retries.throttledPauseMillis(++task.throttles, attempt.id));
+            return;
+        }
         if (kind == Kind.MEMORY) {
             if (Retries.isTooLarge(++task.shortages) && task.live.isEmpty()) {
                 run.fail(kind, cause);
@@ -100,12 +100,14 @@ private Set<String> announced = Set.of();
     }
 
     /** For people, while a task that the store has turned away has yet to succeed. */
- Optional<String> throttlingStore() {
-   return throttled.entrySet().stream().filter(entry -> entry.getKey().throttles > 0).findFirst()
-      .map(entry -> "the store, which asks for fewer requests (" + entry.getValue() + ")");
- }
+    Optional<String> throttlingStore() {
+        return throttled.entrySet().stream()
+                .filter(entry -> entry.getKey().throttles > 0)
+                .findFirst()
+                .map(entry -> "the store, which asks for fewer requests (" + entry.getValue() + ")");
+    }
 
- void diskFull(Member member, String cause) {
+    void diskFull(Member member, String cause) {
         diskFullCause = "on worker " + member.info.id() + ": " + cause;
         exclude(member, Reason.DISK_FULL, "its disk is full");
     }

@@ -19,7 +19,6 @@ final class RunDriver {
 
     private static final long LONGEST_TAKE_OVER_MILLIS = 30_000;
     private static final long RELAY_MILLIS = 5_000;
-    
 
     final Run run;
     private final Placement placement;
@@ -29,7 +28,7 @@ final class RunDriver {
     private final Balancer balancer;
     private final LateUploads lateUploads;
     private final Progress progress;
-private final Standstill standstill;
+    private final Standstill standstill;
     private final Order.Begin begin;
     private final long begunMillis;
     /** The workers of the roster whose inventory a new leader still lacks. */
@@ -37,7 +36,6 @@ private final Standstill standstill;
 
     private boolean takingOver;
     private long lastInventoryMillis;
-    
 
     RunDriver(Run run) {
         this.run = run;
@@ -52,7 +50,7 @@ private final Standstill standstill;
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
         begunMillis = run.now;
-standstill = new Standstill(run.request.hasDeadline(), run.now);
+        standstill = new Standstill(run.request.hasDeadline(), run.now);
     }
 
     void beginAfresh() {
@@ -85,7 +83,7 @@ standstill = new Standstill(run.request.hasDeadline(), run.now);
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
-placement.workerCame();
+        placement.workerCame();
         results.reconcile(
                 member,
                 holding == null ? List.of() : holding.results(),
@@ -204,8 +202,10 @@ placement.workerCame();
 
     /** Other runs' tasks may hold the slots for long. A task that the store keeps turning away is no movement. */
     private void failAtStandstill() {
-        if (run.live.stream().anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING && attempt.task.throttles == 0)
-                || run.members.load() > run.live.stream().filter(Attempt::takesSlot).count()) {
+        if (run.live.stream()
+                        .anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING && attempt.task.throttles == 0)
+                || run.members.load()
+                        > run.live.stream().filter(Attempt::takesSlot).count()) {
             standstill.moved(run.now);
         } else if (standstill.isTooLong(run.now)) {
             recovery.giveUp(Standstill.gaveUp(waitingFor()));
@@ -228,8 +228,11 @@ placement.workerCame();
             return "the workers to tell the new leader what they hold";
         }
         if (run.members.aliveCount() == 0 && !run.over) {
- return RunSummary.WORKERS; }
- Task parked = placement.firstParked();
- return parked == null ? recovery.throttlingStore().orElseGet(() -> RunSummary.waitingFor(run)) : "a worker (" + placement.whyParked(parked) + ")";
+            return RunSummary.WORKERS;
+        }
+        Task parked = placement.firstParked();
+        return parked == null
+                ? recovery.throttlingStore().orElseGet(() -> RunSummary.waitingFor(run))
+                : "a worker (" + placement.whyParked(parked) + ")";
     }
 }

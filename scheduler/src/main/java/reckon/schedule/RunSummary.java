@@ -12,7 +12,7 @@ import reckon.schedule.AttemptView.State;
 final class RunSummary {
     static final String WORKERS = "workers";
 
-private RunSummary() {}
+    private RunSummary() {}
 
     static RunView view(Run run, String waitingFor) {
         double all = 0;

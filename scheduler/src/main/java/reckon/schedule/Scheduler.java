@@ -37,7 +37,6 @@ public final class Scheduler {
 
     private static final long ASK_AGAIN_MILLIS = 300;
 
-    
     /** By then the host has started every run that it takes over, so the workers' other runs are left-overs. */
     private static final long ORPHAN_MILLIS = 30_000;
 
@@ -46,11 +45,13 @@ public final class Scheduler {
     /** A run that waits for workers, or for its shape. */
     private static final class Pending {
         final RunRequest request;
- final Standstill standstill;
+        final Standstill standstill;
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
-        Pending(RunRequest request, long now) { this.request = request; this.standstill = new Standstill(request.hasDeadline(), now);
+        Pending(RunRequest request, long now) {
+            this.request = request;
+            this.standstill = new Standstill(request.hasDeadline(), now);
         }
     }
 
@@ -66,7 +67,6 @@ public final class Scheduler {
     private final SequencedSet<String> ended = new LinkedHashSet<>();
     private long now;
     private long tickMillis;
-    
 
     /** @param address this leader's, which workers send to */
     public Scheduler(String address, long term, Topology topology, long nowMillis, Effects effects) {
@@ -155,7 +155,8 @@ public final class Scheduler {
             members.prune(now);
         }
         tickMillis = now;
-        stranded.tick(now); if (runs.isEmpty() && pending.isEmpty()) {
+        stranded.tick(now);
+        if (runs.isEmpty() && pending.isEmpty()) {
             introductions.tick(now);
         }
         beginPending();
@@ -191,7 +192,8 @@ public final class Scheduler {
     /** Empty for a run that was not started, or has been ended. It takes time in proportion to the tasks. */
     public Optional<RunView> view(String runId) {
         if (pending.values().stream().anyMatch(run -> run.request.runId().equals(runId))) {
-            return Optional.of(new RunView(0, RunSummary.WORKERS, List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
+            return Optional.of(
+                    new RunView(0, RunSummary.WORKERS, List.of(), new RunFigures(0, 0, 0, 0, 0, 0, 0, 0, 0, 0)));
         }
         return driver(runId).map(driver -> RunSummary.view(driver.run, driver.waitingFor()));
     }
@@ -243,9 +245,13 @@ public final class Scheduler {
                     .filter(member -> member.alive && member.runs.contains(name))
                     .toList();
             if (run.standstill.isTooLong(now)) {
- pending.remove(name);
- effects.failed(run.request.runId(), run.request.execution(), Kind.TRANSIENT, Standstill.gaveUp(RunSummary.WORKERS));
- } else if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
+                pending.remove(name);
+                effects.failed(
+                        run.request.runId(),
+                        run.request.execution(),
+                        Kind.TRANSIENT,
+                        Standstill.gaveUp(RunSummary.WORKERS));
+            } else if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
                 begin(run.request, RunShape.of(name, members.term(), members.roster(), run.request.plan(), topology))
                         .beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
@@ -261,8 +267,6 @@ public final class Scheduler {
         runs.put(request.name(), driver);
         return driver;
     }
-
-    
 
     private final class WorkerEvents implements Membership.Listener {
         @Override

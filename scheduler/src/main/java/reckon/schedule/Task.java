@@ -63,9 +63,9 @@ final class Task {
     int shortages;
 
     /** Its latest attempts in a row that the store turned away. */
- int throttles;
+    int throttles;
 
- int losses;
+    int losses;
     /** Those of its attempts that were given up for a slow link. */
     int slowLinks;
 

@@ -177,7 +177,13 @@ final class Simulation {
         SimulatedCoordinator leader = consensus.leader();
         if (leader != null && (run == null || hasFailed)) {
             var admit = new Command.Admit(
-                    submission.key, submission.key, submission.drawsNumbers, false, events.millis(), deadlineMillis, new byte[0]);
+                    submission.key,
+                    submission.key,
+                    submission.drawsNumbers,
+                    false,
+                    events.millis(),
+                    deadlineMillis,
+                    new byte[0]);
             leader.handle(() -> leader.admit(admit));
         }
         events.after(CLIENT_SECONDS, () -> follow(submission, run != null && hasFailed ? run.id() : failedRunId));

@@ -43,8 +43,9 @@ final class Experiments {
             case "schedules" ->
                 schedules(
                         size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
-            case "outages" -> outages(size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
- case "barrier" -> barrier(size);
+            case "outages" ->
+                outages(size, Integer.parseInt(arguments[2]), List.of(arguments).subList(3, arguments.length));
+            case "barrier" -> barrier(size);
             case "whole" -> retriedWhole(size, Integer.parseInt(arguments[2]));
             case "modes" -> modes(size, Integer.parseInt(arguments[2]));
             case "leader" -> leaderCost(manyWorkers(size));
@@ -113,13 +114,17 @@ final class Experiments {
     private static void outages(int machines, int nights, List<String> only) {
         for (Outage outage : Outage.values()) {
             if (only.isEmpty() || only.contains(outage.name())) {
-                List<String> cells = IntStream.rangeClosed(1, nights).parallel().mapToObj(seed -> {
-                    Scenario night = outage.on(machines, seed);
-                    int excluded = ExclusionTest.excluded(night).size();
-                    return night.run.isPublished()
-                       ? "%.1f s (%.0f%% redone, %d excluded)".formatted(night.seconds(), 100 * night.redoneShare(), excluded)
-                       : "failed";
-                }).toList();
+                List<String> cells = IntStream.rangeClosed(1, nights)
+                        .parallel()
+                        .mapToObj(seed -> {
+                            Scenario night = outage.on(machines, seed);
+                            int excluded = ExclusionTest.excluded(night).size();
+                            return night.run.isPublished()
+                                    ? "%.1f s (%.0f%% redone, %d excluded)"
+                                            .formatted(night.seconds(), 100 * night.redoneShare(), excluded)
+                                    : "failed";
+                        })
+                        .toList();
                 System.out.printf("%-34s %s%n", outage, String.join(", ", cells));
             }
         }

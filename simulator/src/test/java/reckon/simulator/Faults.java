@@ -64,8 +64,11 @@ final class Faults {
 
     /** No message passes between the two groups. Both still reach all others. */
     void cutBetween(Collection<Machine> some, Collection<Machine> others, double seconds) {
-        cut("cut " + some.stream().map(machine -> machine.name).toList() + " from " + others.size(),
-                (from, to) -> (some.contains(from.machine) && others.contains(to.machine)) || (some.contains(to.machine) && others.contains(from.machine)), seconds);
+        cut(
+                "cut " + some.stream().map(machine -> machine.name).toList() + " from " + others.size(),
+                (from, to) -> (some.contains(from.machine) && others.contains(to.machine))
+                        || (some.contains(to.machine) && others.contains(from.machine)),
+                seconds);
     }
 
     void cut(String name, BiPredicate<Node, Node> drops, double seconds) {

@@ -33,7 +33,8 @@ enum Outage {
                 night.whenFinished(LINES, machines / 2, (s, _) -> {
                     List.copyOf(s.simulation.consensus.coordinators).forEach(each -> faults.kill(each, 4));
                     for (SimulatedWorker worker : s.simulation.workers()) {
-                        double lateSeconds = worker.machine == all.getFirst() ? 0 : s.simulation.random.nextDouble(1.5, 3);
+                        double lateSeconds =
+                                worker.machine == all.getFirst() ? 0 : s.simulation.random.nextDouble(1.5, 3);
                         faults.kill(worker, 4 + lateSeconds, true);
                     }
                 });
@@ -43,7 +44,8 @@ enum Outage {
                     side.add(s.leader().machine);
                     faults.isolate(side, 40);
                 });
-            case THIRD_PAUSED_FOR_4_SECONDS -> night.whenFinished(SCAN, 5 * machines, (_, _) -> pause(faults, third, 4));
+            case THIRD_PAUSED_FOR_4_SECONDS ->
+                night.whenFinished(SCAN, 5 * machines, (_, _) -> pause(faults, third, 4));
             case ALL_PAUSED_FOR_35_SECONDS -> night.whenFinished(DEDUP, machines / 2, (_, _) -> pause(faults, all, 35));
             case HALF_WAKE_AFTER_THE_START -> {
                 pause(faults, night.share(2), 8);

@@ -300,8 +300,6 @@ class RecoveryTest {
                 .isLessThan(3);
     }
 
-    
-
     @Test
     void aLeaderThatCannotReachTheWorkersHandsOver() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
@@ -334,10 +332,11 @@ class RecoveryTest {
     void workersThatHearNoCoordinatorDoNotRotateTheLeadershipForEver() {
         Scenario night = scenario(exchange(Mode.KEEP, 0).build())
                 .at(1, s -> s.faults.cut("deaf workers", (_, to) -> to instanceof SimulatedWorker, Faults.FOR_GOOD));
- long[] termAfterHalfAMinute = {0};
- night.at(30, s -> termAfterHalfAMinute[0] = s.simulation.consensus.term()).runFor(3_630);
- assertThat(night.simulation.consensus.term()).isGreaterThan(2).isEqualTo(termAfterHalfAMinute[0]);
- assertThat(night.run.failures).singleElement().asString().contains("an hour of waiting for workers");
+        long[] termAfterHalfAMinute = {0};
+        night.at(30, s -> termAfterHalfAMinute[0] = s.simulation.consensus.term())
+                .runFor(3_630);
+        assertThat(night.simulation.consensus.term()).isGreaterThan(2).isEqualTo(termAfterHalfAMinute[0]);
+        assertThat(night.run.failures).singleElement().asString().contains("an hour of waiting for workers");
     }
 
     @Test

@@ -54,9 +54,12 @@ final class Scenario {
     }
 
     /** Returns once the run is published or has failed. */
-    Scenario run() { return runFor(3_000); }
+    Scenario run() {
+        return runFor(3_000);
+    }
 
- Scenario runFor(double seconds) { run = simulation.submit(plan, true);
+    Scenario runFor(double seconds) {
+        run = simulation.submit(plan, true);
         if (!simulation.finish(seconds)) {
             throw new BrokenPromise("The run neither finished nor failed: " + faults.fired);
         }

@@ -26,13 +26,23 @@ class WaitingTest {
     /** Filled at that time. */
     private static List<RunView> viewAt(Scenario night, double seconds) {
         List<RunView> views = new ArrayList<>();
-        night.at(seconds, s -> s.leader().schedule(scheduler -> views.add(
-                scheduler.view(s.simulation.consensus.view().undecided().getFirst().id()).orElseThrow())));
+        night.at(
+                seconds,
+                s -> s.leader()
+                        .schedule(scheduler -> views.add(scheduler
+                                .view(s.simulation
+                                        .consensus
+                                        .view()
+                                        .undecided()
+                                        .getFirst()
+                                        .id())
+                                .orElseThrow())));
         return views;
     }
 
     private static void throttleOneFile(Scenario night, double seconds) {
-        night.simulation.taskFailure = job -> job.stage() == 0 && job.task() == 5 ? new ReckonException(Kind.THROTTLED, "SlowDown") : null;
+        night.simulation.taskFailure =
+                job -> job.stage() == 0 && job.task() == 5 ? new ReckonException(Kind.THROTTLED, "SlowDown") : null;
         night.at(seconds, s -> s.simulation.taskFailure = _ -> null);
     }
 
@@ -113,7 +123,8 @@ class WaitingTest {
 
     private static String failureAfterAnHour(Scenario night) {
         assertThat(night.runFor(HOUR + 10).run.failures).hasSize(1);
-        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds).isGreaterThan(HOUR);
+        assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)
+                .isGreaterThan(HOUR);
         return night.run.failures.getFirst();
     }
 }

@@ -1,7 +1,7 @@
 package reckon.schedule.policy;
 
-import java.util.SplittableRandom;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import reckon.plan.ReckonException.Kind;
 
 /** Whether and when a task that has failed runs again. */
@@ -13,15 +13,15 @@ public final class Retries {
     private static final long FIRST_PAUSE_MILLIS = 100;
 
     private static final long FIRST_THROTTLED_PAUSE_MILLIS = 1_000;
- private static final int MOST_DOUBLINGS = 4;
+    private static final int MOST_DOUBLINGS = 4;
 
- private Retries() {}
+    private Retries() {}
 
- /** Throttling never fails a task. The pause doubles, and differs by attempt, so that not all come back at once. */
- public static long throttledPauseMillis(int throttles, long attempt) {
-   long millis = FIRST_THROTTLED_PAUSE_MILLIS << Math.min(throttles - 1, MOST_DOUBLINGS);
-   return new SplittableRandom(attempt).nextLong(millis / 2, millis);
- }
+    /** Throttling never fails a task. The pause doubles, and differs by attempt, so that not all come back at once. */
+    public static long throttledPauseMillis(int throttles, long attempt) {
+        long millis = FIRST_THROTTLED_PAUSE_MILLIS << Math.min(throttles - 1, MOST_DOUBLINGS);
+        return new SplittableRandom(attempt).nextLong(millis / 2, millis);
+    }
 
     /** Such a failure says nothing of the task, the first time that it happens on a worker. */
     public static boolean isOfTheMachine(Kind kind) {
