@@ -20,6 +20,7 @@ import reckon.example.PreparedNight;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
 import reckon.plan.ReckonException;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 import tools.jackson.databind.JsonNode;
@@ -45,7 +46,7 @@ final class DemoCommand implements Callable<Integer> {
             Client client = temporary.start(size, List.of()).client(ClusterOptions.PATIENCE);
             PlanningOptions options = CommandLine.populateCommand(
                     new PlanningOptions(), night.arguments().toArray(String[]::new));
-            PipelineRequest request = options.request("night-" + NIGHT.day(), null, false);
+            PipelineRequest request = options.request("night-" + NIGHT.day(), null, Waivers.NONE);
             say("\n" + client.post("/v1/explain", request).path("text").asString());
             JsonNode run = RunCommand.follow(client, request);
             if (run.has("error")) {

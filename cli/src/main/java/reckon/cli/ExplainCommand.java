@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import reckon.coordinator.Planning;
 import reckon.local.LocalCluster;
+import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -34,7 +35,7 @@ final class ExplainCommand implements Callable<Integer> {
                         SizeOptions.asPlanned(size.orElse(LocalCluster.ofUser().size()), 1), Planning::explain)
                 : cluster.with(
                         ClusterOptions.PATIENCE,
-                        client -> client.post("/v1/explain", planning.request(null, null, false)));
+                        client -> client.post("/v1/explain", planning.request(null, null, Waivers.NONE)));
         printer.print(explanation, () -> explanation.path("text").asString());
         return Main.DONE;
     }

@@ -16,6 +16,7 @@ import reckon.coordinator.PublishedView;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.local.LocalCluster;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.PlanOptions;
 import reckon.sql.RejectTable;
 import reckon.warehouse.Warehouse;
@@ -89,7 +90,7 @@ final class PlanningOptions {
     }
 
     <T> T here(String warehouse, PlanOptions.Cluster cluster, Function<Planning, T> work) {
-        PipelineRequest request = request(null, null, false);
+        PipelineRequest request = request(null, null, Waivers.NONE);
         try (LocalSite site = new LocalSite()) {
             Catalog catalog = Catalog.shared(site, request.input(), warehouse);
             PublishedView published = PublishedView.of(Warehouse.open(warehouse), replaces);
@@ -97,7 +98,7 @@ final class PlanningOptions {
         }
     }
 
-    PipelineRequest request(@Nullable String key, @Nullable Instant deadline, boolean again) {
+    PipelineRequest request(@Nullable String key, @Nullable Instant deadline, Waivers waivers) {
         return new PipelineRequest(
                 key,
                 pipeline.file.toString(),
@@ -113,9 +114,10 @@ final class PlanningOptions {
                 edges,
                 failureRate,
                 allowGaps,
-                again,
+                waivers.again(),
                 replaces,
                 expect == null ? List.of() : ExpectedList.read(expect),
-                maxRejects);
+                maxRejects,
+                waivers.allowDuplicates());
     }
 }

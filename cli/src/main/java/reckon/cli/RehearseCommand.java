@@ -96,7 +96,9 @@ final class RehearseCommand implements Callable<Integer> {
                 .max()
                 .orElseThrow();
         Process client = Installation.reckon(
-                        List.of(), joined(List.of(List.of("run", "--key", "second", "--again"), planning, cluster)))
+                        List.of(),
+                        joined(List.of(
+                                List.of("run", "--key", "second", "--again", "--allow-duplicates"), planning, cluster)))
                 .inheritIO()
                 .start();
         return Math.max(worstExitCode, client.waitFor());

@@ -19,6 +19,7 @@ import picocli.CommandLine.Spec;
 import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.plan.ReckonException;
+import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;
 
 @Command(
@@ -44,8 +45,16 @@ final class RunCommand implements Callable<Integer> {
     @Nullable
     String deadline;
 
-    @Option(names = "--again", description = "Draw new numbers for a night that another key has billed.")
+    @Option(
+            names = "--again",
+            description =
+                    "Number again in a series whose runs declare no unique index, or let a replacement drop keys.")
     boolean again;
+
+    @Option(
+            names = "--allow-duplicates",
+            description = "Publish even if other runs have claimed keys of its unique indexes. That bills them twice.")
+    boolean allowDuplicates;
 
     @Mixin
     ClusterOptions cluster;
@@ -59,7 +68,7 @@ final class RunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Instant due = deadline == null ? null : announce(deadline);
-        PipelineRequest request = planning.request(key, due, again);
+        PipelineRequest request = planning.request(key, due, new Waivers(allowDuplicates, again));
         return cluster.with(ClusterOptions.PATIENCE, client -> {
             try {
                 return conclude(follow(client, request));

@@ -1,13 +1,12 @@
 package reckon.ledger;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.night.Night;
 
 /** The rules by which a submission becomes a run. */
 final class Admissions {
@@ -25,7 +24,7 @@ final class Admissions {
             return attach(admit, earlier.get());
         }
         Optional<Refused> refused =
-                unlessReplaceable(admit.key(), admit.profile()).or(() -> twinAmong(book.runs(), admit));
+                unlessReplaceable(admit.key(), admit.profile()).or(() -> unlessFirstBill(admit.profile()));
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -49,7 +48,7 @@ final class Admissions {
                     "Key '%s' already has a run, which does not replace '%s'. A replacement needs a key of its own."
                             .formatted(run.key(), replaces));
         }
-        return Twins.unlessRepeated(admit, run).<Reply>map(refused -> refused).orElse(new Reply.Admitted(run, true));
+        return unlessRepeated(admit, run).<Reply>map(refused -> refused).orElse(new Reply.Admitted(run, true));
     }
 
     /** The run keeps its id and its place in the queue. */
@@ -57,14 +56,7 @@ final class Admissions {
         if (run.state() != State.QUEUED) {
             return new Reply.Changed(run);
         }
-        // Later runs were compared with this one when they came, unless its input has changed since.
-        boolean sameInput = run.digest().equals(admit.digest());
-        List<Run> others = book.runs().stream()
-                .takeWhile(other -> !(sameInput && other.id().equals(run.id())))
-                .filter(other -> !other.id().equals(run.id()))
-                .toList();
-        Optional<Refused> refused =
-                unlessReplaceable(admit.key(), admit.profile()).or(() -> twinAmong(others, admit));
+        Optional<Refused> refused = unlessReplaceable(admit.key(), admit.profile());
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -95,19 +87,27 @@ final class Admissions {
         return Replacements.unlessReplaceable(key, profile, book.published());
     }
 
-    /** Asked at the commit, when the run's series and rows are known, and every run that numbered before it has ended. */
-    Optional<Refused> unlessFirstBill(Run run, Set<String> series) {
-        return Twins.atCommit(run, series, rivals(book.runs(), run.profile()), book.published());
+    /** A replacement that is under way may release what stands against the run, which is then judged at its turn. */
+    private Optional<Refused> unlessFirstBill(RunProfile profile) {
+        return book.undecided().stream().anyMatch(open -> open.profile().replaces() != null)
+                ? Optional.empty()
+                : IndexRules.beforeStart(book, profile);
     }
 
-    private Optional<Refused> twinAmong(List<Run> runs, Command.Admit admit) {
-        return Twins.atAdmission(admit, rivals(runs, admit.profile()), book.published());
-    }
-
-    private List<Run> rivals(List<Run> runs, RunProfile profile) {
-        List<Run> replaced = book.published().lineFrom(profile.replaces());
-        return runs.stream()
-                .filter(run -> run.state() != State.FAILED && run.state() != State.VOID && !replaced.contains(run))
-                .toList();
+    /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */
+    private static Optional<Refused> unlessRepeated(Command.Admit admit, Run run) {
+        Night night = admit.profile().night();
+        Night first = run.profile().night();
+        if (night == null || first == null) {
+            boolean same = run.digest().equals(admit.digest())
+                    || (night != null && run.digest().equals(night.formerDigest()));
+            return same ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
+        }
+        if (!night.timeZone().equals(first.timeZone())) {
+            return Optional.of(new Refused(
+                    Reason.KEY_TAKEN,
+                    "Key '%s' already has a run in another time zone, %s.".formatted(run.key(), first.timeZone())));
+        }
+        return night.request().equals(first.request()) ? Optional.empty() : Optional.of(Refused.keyTaken(run.key()));
     }
 }

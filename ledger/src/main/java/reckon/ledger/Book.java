@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -19,7 +18,7 @@ import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
-import reckon.plan.night.Night;
+import reckon.plan.index.Amendment;
 
 /**
  * The ledger's contents. {@link LedgerState} holds the rules by which they change. The rules call the mutators on the
@@ -38,8 +37,10 @@ final class Book implements LedgerView {
             SortedMap<String, Remake> remakes,
             @Nullable WarehouseMark warehouse,
             List<Run> superseded,
-            List<TicketRecord> tickets) {
+            List<TicketRecord> tickets,
+            List<Amendment.Batch> amendments) {
         Stored {
+            amendments = Objects.requireNonNullElse(amendments, List.of());
             superseded = Objects.requireNonNullElse(superseded, List.of());
             tickets = Objects.requireNonNullElse(tickets, List.of());
             remakes = Objects.requireNonNullElse(remakes, Collections.emptySortedMap());
@@ -63,6 +64,9 @@ final class Book implements LedgerView {
     private final SequencedMap<String, Run> superseded = new LinkedHashMap<>();
 
     private final SequencedMap<String, TicketRecord> tickets = new LinkedHashMap<>();
+    /** Oldest first. */
+    private List<Amendment.Batch> amendments = List.of();
+
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
@@ -99,6 +103,7 @@ final class Book implements LedgerView {
         refusals.addAll(stored.refusals());
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
+        amendments = List.copyOf(stored.amendments());
         stored.superseded().forEach(run -> superseded.put(run.id(), run));
         stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
     }
@@ -115,7 +120,8 @@ final class Book implements LedgerView {
                 new TreeMap<>(remakes),
                 warehouse,
                 List.copyOf(superseded.values()),
-                List.copyOf(tickets.values()));
+                List.copyOf(tickets.values()),
+                amendments);
     }
 
     /** Begins a decision. */
@@ -169,6 +175,20 @@ final class Book implements LedgerView {
         make(new Change.Bound(mark));
     }
 
+    /** One that is known changes nothing. */
+    void amend(Amendment.Batch batch) {
+        if (!amendments.contains(batch)) {
+            make(new Change.Amended(batch));
+        }
+    }
+
+    /** Ends an undecided run as refused. */
+    Run turnAway(Run run, String error, String summary) {
+        Run.Result result = Run.Result.refusal(error, summary);
+        note(new Refusal(run.key(), run.admittedAtMillis(), result.error()));
+        return put(run.in(Run.State.FAILED, result));
+    }
+
     void note(Refusal refusal) {
         make(new Change.TurnedAway(refusal));
     }
@@ -202,6 +222,12 @@ final class Book implements LedgerView {
             case Change.Awaited(Publication publication) ->
                 unpublished.put(publication.receipt().runId(), publication);
             case Change.Remaking remaking -> remakes.compute(remaking.runId(), (_, _) -> remaking.remake());
+            case Change.Amended(Amendment.Batch batch) -> {
+                amendments = Stream.concat(amendments.stream(), Stream.of(batch))
+                        .sorted(Amendment.Batch.OLDEST_FIRST)
+                        .toList();
+                published = null;
+            }
             case Change.Bound bound -> warehouse = bound.mark();
             case Change.TurnedAway(Refusal refusal) -> {
                 refusals.add(refusal);
@@ -335,18 +361,18 @@ final class Book implements LedgerView {
     @Override
     public PublishedRuns published() {
         if (published == null) {
-            published = new PublishedRuns(runsById.values().stream()
-                    .filter(run -> run.state().isCommitted() || run.state() == Run.State.VOID)
-                    .toList());
+            published = new PublishedRuns(
+                    runsById.values().stream()
+                            .filter(run -> run.state().isCommitted() || run.state() == Run.State.VOID)
+                            .toList(),
+                    amendments);
         }
         return published;
     }
 
     @Override
-    public boolean isSecondBill(Run run, Night night, Set<String> drawnFrom) {
-        return new Admissions(this, new Turns(this))
-                .unlessFirstBill(run.billing(night), drawnFrom)
-                .isPresent();
+    public List<Amendment.Batch> amendments() {
+        return amendments;
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Publication;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 
 /**
  * What the log holds: one effect of a command that the leader has judged. The names of these records and of their
@@ -40,4 +41,6 @@ sealed interface Change {
 
     /** A series never moves back. */
     record Advanced(String series, long last) implements Change {}
+
+    record Amended(Amendment.Batch batch) implements Change {}
 }

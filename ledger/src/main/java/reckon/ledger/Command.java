@@ -9,6 +9,7 @@ import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
 /** A request to change the ledger. The log holds only what the leader makes of it. */
@@ -27,7 +28,7 @@ public sealed interface Command {
      * @param digest of the SQL, the variables and the input files
      * @param deadlineMillis since the epoch, or 0 for none; the leader enforces it
      * @param plan opaque, of any size, and kept until the run is visible or fails
-     * @param seen the sorted ids of the runs that {@code published/} showed to the plan
+     * @param seen the sorted ids of the runs that {@code published/} showed to the plan, and a hash of the claims that it read
      */
     record Admit(
             String key,
@@ -107,7 +108,7 @@ public sealed interface Command {
      * @param seriesSeen where the series stood for the tasks that numbered
      * @param drawn how many numbers the run used of each series
      * @param summary the run's figures, as opaque JSON
-     * @param night the run's, with its samples
+     * @param night the run's, with the record of its input
      */
     record Publish(
             String runId,
@@ -119,7 +120,7 @@ public sealed interface Command {
             String summary,
             @Nullable Night night)
             implements Step {
-        /** Of a run that took no samples. */
+        /** Of a run without such a record. */
         public Publish(
                 String runId,
                 long term,
@@ -181,6 +182,13 @@ public sealed interface Command {
 
     /** Notes that the warehouse has only the run's record left. Answered by {@link Reply.Changed}. */
     record MarkRetired(String runId) implements Command {}
+
+    /**
+     * Learns the amendments to indexes that the warehouse's logbook has and the ledger lacks.
+     *
+     * @param mark where the logbook stood then; null during a recovery
+     */
+    record Amend(List<Amendment.Batch> batches, @Nullable WarehouseMark mark) implements Command {}
 
     /** Continues a series from an older system. */
     record StartSeries(String name, long last) implements Command {}

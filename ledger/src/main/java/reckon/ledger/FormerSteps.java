@@ -116,7 +116,7 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
         switch (verdicts.on(night == null ? run : run.billing(night), drawn, entry, later)) {
             case Verdict.Committed _ -> {
                 verdicts.twins().noteCommit(run, entry);
-                commit(night == null ? run : run.billing(night.kept()), drawn, publish);
+                commit(night == null ? run : run.billing(night), drawn, publish);
             }
             case Verdict.Refused(String error) -> {
                 book.note(new Refusal(

@@ -64,6 +64,7 @@ public final class LedgerState {
             case Command.Cancel cancel -> cancel(cancel.key(), cancel.tickets());
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
             case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark());
+            case Command.Amend amend -> amend(amend);
             case Command.Bind bind -> bind(bind);
             case Command.Retire retire -> retirements.retire(retire.key(), retire.forget());
             case Command.MarkRetired mark -> retirements.markRetired(mark.runId());
@@ -99,6 +100,12 @@ public final class LedgerState {
             book.bind(bind.mark());
             bind.series().forEach(book::advanceSeries);
         }
+        return new Reply.Done();
+    }
+
+    private Reply amend(Command.Amend amend) {
+        amend.batches().forEach(book::amend);
+        unpublished.advanceTo(amend.mark());
         return new Reply.Done();
     }
 

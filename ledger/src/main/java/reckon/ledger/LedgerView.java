@@ -2,13 +2,12 @@ package reckon.ledger;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
-import reckon.plan.night.Night;
+import reckon.plan.index.Amendment;
 
 /** Reads of the ledger as of the last applied entry. What they return never changes. */
 public interface LedgerView {
@@ -58,8 +57,8 @@ public interface LedgerView {
     /** The committed runs, as {@code published/} shows them once all are visible. */
     PublishedRuns published();
 
-    /** Whether the run would be refused if it committed now, with these samples and drawing from these series. */
-    boolean isSecondBill(Run run, Night night, Set<String> series);
+    /** All that were made to the unique indexes, oldest first. */
+    List<Amendment.Batch> amendments();
 
     /** The latest submissions that were turned away, oldest first. */
     List<Refusal> refusals();

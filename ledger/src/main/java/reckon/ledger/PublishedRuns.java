@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.plan.PublishedPath;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
 
 /** What {@code published/} shows at one moment. It never changes. */
 public final class PublishedRuns {
@@ -21,8 +22,17 @@ public final class PublishedRuns {
 
     private final Map<String, String> replacements = new HashMap<>();
 
+    private final List<Amendment.Batch> amendments;
+    /** Made when it is first needed. */
+    private volatile @Nullable Indexes indexes;
+
     /** @param runs the committed and void ones, oldest first */
     public PublishedRuns(List<Run> runs) {
+        this(runs, List.of());
+    }
+
+    PublishedRuns(List<Run> runs, List<Amendment.Batch> amendments) {
+        this.amendments = amendments;
         runs.forEach(run -> (run.state() == Run.State.VOID ? voidByKey : byKey).put(run.key(), run));
         for (Run run : byKey.values()) {
             String replaced = run.profile().replaces();
@@ -35,8 +45,36 @@ public final class PublishedRuns {
 
     /** As if the others were not committed yet. */
     public PublishedRuns only(Predicate<Run> wanted) {
-        return new PublishedRuns(Stream.concat(byKey.values().stream().filter(wanted), voidByKey.values().stream())
-                .toList());
+        return new PublishedRuns(
+                Stream.concat(byKey.values().stream().filter(wanted), voidByKey.values().stream())
+                        .toList(),
+                amendments);
+    }
+
+    public Indexes indexes() {
+        Indexes made = indexes;
+        if (made == null) {
+            made = new Indexes(this, amendments);
+            indexes = made;
+        }
+        return made;
+    }
+
+    /** The committed run of a key. */
+    public Optional<Run> find(@Nullable String key) {
+        return Optional.ofNullable(byKey.get(key));
+    }
+
+    /** A run stands from its commit until it is replaced or void. Retiring it changes nothing. */
+    public boolean stands(Run run) {
+        return byKey.containsKey(run.key()) && !replacements.containsKey(run.key());
+    }
+
+    /** Oldest first, without the run of this key. */
+    List<Run> standingBeside(@Nullable String key) {
+        return byKey.values().stream()
+                .filter(run -> stands(run) && !run.key().equals(key))
+                .toList();
     }
 
     boolean isVoid(String key) {
@@ -109,9 +147,10 @@ public final class PublishedRuns {
                 .toList();
     }
 
-    /** Their ids, sorted. */
+    /** All that a plan rests on: the ids of those runs, sorted, and a hash of the claims that its workers read. */
     public List<String> seenBy(RunProfile reader) {
-        return shownTo(reader).stream().map(Run::id).sorted().toList();
+        return Stream.concat(shownTo(reader).stream().map(Run::id).sorted(), indexes().versionFor(reader).stream())
+                .toList();
     }
 
     public boolean shows(Run run, PublishedPath path, @Nullable String replaces) {

@@ -62,7 +62,7 @@ public sealed interface Reply {
     enum Reason {
         /** The key has a run with other SQL, variables or input files. */
         KEY_TAKEN,
-        /** The same work draws numbers under another key. */
+        /** It breaks a rule of the unique indexes, so it could be a second bill. */
         ALREADY_BILLED,
         ALREADY_REPLACED,
         /** Pipelines read the run's tables. */
@@ -79,6 +79,8 @@ public sealed interface Reply {
         STALE_TERM,
         STALE_EXECUTION,
         SERIES_MOVED,
+        /** The workers did not compare with the claims that stand now. */
+        CLAIMS_MOVED,
         SERIES_EXISTS,
         /** A run is numbering. */
         SERIES_BUSY,

@@ -25,7 +25,7 @@ final class Retirements {
         if (use.isPresent()) {
             return new Refused(
                     Reason.STILL_READ,
-                    "%s. Without run '%s' its rows could be billed again. Give --forget to retire it all the same."
+                    "%s. Without run '%s' it would miss those rows, and could bill them again unless an index claims them. Give --forget to retire it all the same."
                             .formatted(use.get(), key));
         }
         return new Reply.Changed(book.put(run.with(Retention.RETIRING)));

@@ -152,6 +152,10 @@ public record Run(
     }
 
     Run billing(Night night) {
+        return with(profile.billing(night));
+    }
+
+    Run with(RunProfile newProfile) {
         return new Run(
                 id,
                 key,
@@ -163,7 +167,7 @@ public record Run(
                 rounds,
                 logEntries,
                 result,
-                profile.billing(night),
+                newProfile,
                 retention);
     }
 

@@ -12,7 +12,8 @@ import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
-import reckon.plan.night.Night;
+import reckon.plan.RunProfile;
+import reckon.plan.index.Violation;
 
 /** The rules for a run between its admission and its end. */
 final class RunSteps {
@@ -43,6 +44,8 @@ final class RunSteps {
         }
         return switch (step) {
             case Command.Fail fail when isRemaking(run) -> unpublished.failRemake(run, fail.error());
+            case Command.Fail fail
+            when Violation.isReportedBy(fail.error()) -> turnAway(run, fail.error(), fail.summary());
             case Command.Fail fail -> fail(run, fail.error(), fail.summary());
             case Command.TurnAway away -> turnAway(run, away.error(), "");
             case Command.Replan replan
@@ -70,9 +73,7 @@ final class RunSteps {
         if (!run.state().isUndecided()) {
             return fail(run, error, summary);
         }
-        Run.Result result = Run.Result.refusal(error, summary);
-        book.note(new Refusal(run.key(), run.admittedAtMillis(), result.error()));
-        return new Reply.Changed(book.put(run.in(State.FAILED, result)));
+        return new Reply.Changed(book.turnAway(run, error, summary));
     }
 
     private Reply agree(Run run, Command.Agree agree) {
@@ -125,14 +126,15 @@ final class RunSteps {
             }
             drawn.put(name, new Receipt.Numbers(last + 1, last + count, !series.containsKey(name)));
         }
-        Night night = publish.night();
-        Optional<Refused> twin = admissions.unlessFirstBill(night == null ? run : run.billing(night), drawn.keySet());
-        if (twin.isPresent()) {
-            turnAway(run, twin.get().message(), publish.summary());
-            return twin.get();
+        Optional<Refused> billed = IndexRules.atCommit(
+                book, run.profile(), drawn.keySet(), executionOf(run).seen());
+        if (billed.isPresent()) {
+            turnAway(run, billed.get().message(), publish.summary());
+            return billed.get();
         }
+        RunProfile profile = run.profile().writtenAs(publish.files());
         return commit(
-                night == null ? run : run.billing(night.kept()),
+                run.with(publish.night() == null ? profile : profile.billing(publish.night())),
                 new Run.Result(Collections.unmodifiableSortedMap(drawn), publish.summary(), ""),
                 publish);
     }

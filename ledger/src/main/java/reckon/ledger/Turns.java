@@ -1,15 +1,16 @@
 package reckon.ledger;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import reckon.ledger.Run.State;
 import reckon.plan.PublishedPath;
 
 /**
- * When a queued run may start. Two runs that both draw numbers, or of which one reads what the other writes, start in
- * the order of their admission, and a reader sees all that started before it. So the outcome is that of running them one
- * after another.
+ * When a queued run may start. Two runs that both draw numbers, that share an index, or of which one reads what the
+ * other writes, start in the order of their admission, and a reader sees all that started before it. So the outcome is
+ * that of running them one after another.
  */
 final class Turns {
     record Obstacle(Run run, String why) {
@@ -29,7 +30,10 @@ final class Turns {
         for (Run run : book.undecided()) {
             if (run.state() == State.QUEUED && obstacleOf(run).isEmpty()) {
                 Execution execution = book.execution(run.id()).orElseThrow();
-                if (isCurrent(run, execution)) {
+                Optional<Reply.Refused> refused = IndexRules.beforeStart(book, run.profile());
+                if (refused.isPresent()) {
+                    book.turnAway(run, refused.get().message(), "");
+                } else if (isCurrent(run, execution)) {
                     book.begin(run.id(), 0, book.series());
                     book.put(run.in(State.RUNNING, run.result()));
                 }
@@ -40,12 +44,18 @@ final class Turns {
     /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
     Optional<Obstacle> obstacleOf(Run run) {
         List<PublishedPath> paths = run.profile().paths();
+        Indexes indexes = book.published().indexes();
+        List<String> touched = indexes.touchedBy(run.profile());
         for (Run earlier : before(run)) {
             if (run.drawsNumbers() && earlier.drawsNumbers() && earlier.state().isUndecided()) {
                 return Optional.of(new Obstacle(earlier, "which is numbering"));
             }
             if (!paths.isEmpty() && book.published().wouldChange(earlier, paths)) {
                 return Optional.of(new Obstacle(earlier, "whose tables it reads"));
+            }
+            // Until it is visible it can be made void, which would give its predecessor's keys back.
+            if (!Collections.disjoint(touched, indexes.touchedBy(earlier.profile()))) {
+                return Optional.of(new Obstacle(earlier, "with which it shares an index"));
             }
             // Once a reader has started, its files are pinned and no writer needs to wait for it.
             if (earlier.state() == State.QUEUED
@@ -69,7 +79,6 @@ final class Turns {
     }
 
     private boolean isCurrent(Run run, Execution execution) {
-        return run.profile().reads().isEmpty()
-                || execution.seen().equals(book.published().seenBy(run.profile()));
+        return execution.seen().equals(book.published().seenBy(run.profile()));
     }
 }

@@ -10,6 +10,7 @@ import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run.State;
 import reckon.plan.Publication;
 import reckon.plan.Retention;
+import reckon.plan.RunProfile;
 import reckon.plan.WarehouseMark;
 
 /**
@@ -62,7 +63,7 @@ final class Unpublished {
         return new Reply.Changed(run);
     }
 
-    /** Only the files change. Clients have seen the numbers. */
+    /** Only the files change, those of its claims too. Clients have seen the numbers. */
     Reply remade(Run run, Command.Publish publish) {
         SortedMap<String, Long> counts = new TreeMap<>();
         run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.last() - numbers.first() + 1));
@@ -73,9 +74,10 @@ final class Unpublished {
                 .filter(publication -> publication.receipt().runId().equals(run.id()))
                 .findFirst()
                 .orElseThrow();
-        book.awaitPublication(new Publication(lost.receipt(), List.copyOf(publish.files())));
+        RunProfile profile = run.profile().writtenAs(publish.files());
+        book.awaitPublication(new Publication(lost.receipt().with(profile), List.copyOf(publish.files())));
         book.noteRemake(run.id(), null);
-        return new Reply.Changed(run);
+        return new Reply.Changed(book.put(run.with(profile)));
     }
 
     Reply failRemake(Run run, String error) {
@@ -84,7 +86,7 @@ final class Unpublished {
     }
 
     /** A note that comes late must not take the ledger back behind a takeover. */
-    private void advanceTo(@Nullable WarehouseMark mark) {
+    void advanceTo(@Nullable WarehouseMark mark) {
         if (mark != null
                 && book.warehouse()
                         .filter(known -> known.epoch() == mark.epoch() && known.entry() < mark.entry())

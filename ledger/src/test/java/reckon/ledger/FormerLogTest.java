@@ -72,25 +72,19 @@ class FormerLogTest {
         assertAsTold(release, fromSnapshot(release, entries), replay(entries));
     }
 
-    /** The early runs are in the snapshot, and the late ones in the log after it. */
     @Test
-    void refusalsAndFiltersOfRelease060AreKept() throws IOException {
+    void refusalsOfRelease060AreKept() throws IOException {
         LedgerView view = fromSnapshot("0.6.0", entriesOf("0.6.0")).view();
         assertThat(view.runs().stream().filter(run -> run.result().refused()).map(Run::key))
                 .containsExactlyInAnyOrder("early-same-rows", "early-narrow", "late-same-rows", "late-narrow");
-        assertThat(Stream.of("early-next", "late-next"))
-                .allSatisfy(key -> assertThat(
-                                view.run(key).orElseThrow().profile().night().filters())
-                        .isNotNull());
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"early-fee-again", "late-fee-again"})
-    void repeatsAndBoundsOfRelease070AreKept(String key) throws IOException {
+    void theDaysOfRelease070AreKept(String key) throws IOException {
         LedgerView view = fromSnapshot("0.7.0", entriesOf("0.7.0")).view();
         Night night = view.run(key).orElseThrow().profile().night();
-        assertThat(night.repeats()).containsExactly(Night.Repeat.REDATED);
-        assertThat(night.filters().bounds()).isNotNull();
+        assertThat(night.values().values()).singleElement().asString().startsWith("2027-");
     }
 
     private static Log fromSnapshot(String release, List<LogEntryProto> entries) throws IOException {

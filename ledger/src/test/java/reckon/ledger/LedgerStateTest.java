@@ -71,22 +71,6 @@ class LedgerStateTest {
     }
 
     @Test
-    void sameWorkUnderANewKeyIsBilledOnlyOnRequest() {
-        Run running = admit("first", "a");
-        admit("queued", "b");
-        assertRefused(admission("twin", "a", true, false), Reason.ALREADY_BILLED);
-        assertRefused(admission("twin", "b", true, false), Reason.ALREADY_BILLED);
-        publish(running, 1);
-        assertRefused(admission("twin", "a", true, false), Reason.ALREADY_BILLED);
-        assertThat(apply(admission("twin", "a", true, true))).isInstanceOf(Reply.Admitted.class);
-
-        apply(new Command.Cancel("queued"));
-        assertThat(admit("after the failure", "b").state()).isEqualTo(State.QUEUED);
-        apply(admission("report", "c", false, false));
-        assertThat(apply(admission("same report", "c", false, false))).isInstanceOf(Reply.Admitted.class);
-    }
-
-    @Test
     void numberingRunsTakeTurnsAndLeaveNoGap() {
         Run first = admit("first", "a");
         Run dies = admit("dies", "b");
@@ -189,7 +173,6 @@ class LedgerStateTest {
         assertThat(view.unknownOf(receipts)).isEmpty();
         assertThat(view.series()).isEqualTo(Map.of("INV", 15L, "OLD", 7L));
         assertThat(view.runs()).extracting(Run::state).containsExactly(State.FAILED, State.PUBLISHED);
-        assertRefused(admission("unaware", "b", true, false), Reason.ALREADY_BILLED);
         assertThat(admit("night", "b").result()).isEqualTo(kept.result());
     }
 

@@ -102,17 +102,6 @@ class PublishedRunsTest {
     }
 
     @Test
-    void replacingOneNightIsNoLeaveToBillAnotherTwice() {
-        for (String night : List.of("monday", "tuesday")) {
-            ledger.apply(ledger.admission(night, night, true, writes("lines")));
-            ledger.publish(night);
-        }
-        ledger.assertRefused(ledger.admission("fix", "tuesday", true, replaces("monday", "lines")), "'tuesday'");
-        assertThat(ledger.apply(ledger.admission("fix", "monday", true, replaces("monday", "lines"))))
-                .isInstanceOf(Reply.Admitted.class);
-    }
-
-    @Test
     void aRunThatPipelinesReadIsRetiredOnlyWithForget() {
         ledger.publish("unread", writes("report"));
         ledger.publish("night", writes("lines", LINES));
@@ -143,7 +132,6 @@ class PublishedRunsTest {
             assertThat(behind.view().unknownOf(receipts)).isEmpty();
             assertThat(behind.run("old").retention()).isEqualTo(Retention.RETIRING);
             assertThat(behind.shown(LINES)).containsExactly("kept");
-            behind.assertRefused(behind.admission("new key", "rows", true, writes("lines")), "'old'");
             behind.assertRefused(new Command.Retire("kept", false), "--forget");
         }
     }

@@ -121,7 +121,7 @@ class ReplicaTest {
                         "waiting QUEUED KEPT");
         Run fix = view.run("fix").orElseThrow();
         assertThat(view.published().replacementOf("night")).contains("fix");
-        assertThat(fix.profile().night().sources().getFirst().name()).isEqualTo("3.csv");
+        assertThat(fix.profile().night().input()).startsWith("input-");
         assertThat(view.execution(view.run("waiting").orElseThrow().id())
                         .orElseThrow()
                         .seen())
@@ -218,8 +218,8 @@ class ReplicaTest {
         byte[] snapshot = logOf(history()).replica.snapshot();
         snapshot[snapshot.length / 2] ^= 1;
         assertThatThrownBy(() -> new Replica(snapshot)).hasMessageContaining("is damaged");
-        assertThatThrownBy(() -> new Replica(new byte[] {4})).hasMessageContaining("has format 4");
-        assertThatThrownBy(() -> Log.of(List.of(new byte[] {4}))).hasMessageContaining("Log entry 0 has format 4");
+        assertThatThrownBy(() -> new Replica(new byte[] {5})).hasMessageContaining("has format 5");
+        assertThatThrownBy(() -> Log.of(List.of(new byte[] {5}))).hasMessageContaining("Log entry 0 has format 5");
     }
 
     private static Log logOf(List<Command> commands) {

@@ -65,7 +65,7 @@ class TurnsTest {
 
     @Test
     void aReaderWaitsForAReplacementThatWouldHideWhatItReads() {
-        ledger.publish("monday", new RunProfile(true, List.of("lines", "other"), List.of(), null, null));
+        ledger.publish("monday", new RunProfile(true, List.of("lines", "other"), List.of(), null));
         ledger.admit("fix", replaces("monday", "other"));
         assertThat(ledger.admit("month", writes("totals", "mon*/lines/*.parquet"))
                         .state())

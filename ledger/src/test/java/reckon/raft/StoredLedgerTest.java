@@ -86,8 +86,8 @@ class StoredLedgerTest {
     @Test
     void refusesALaterFormat() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1)) {
-            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":4}");
-            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 4");
+            Files.writeString(Files.createDirectories(cluster.folder("c0")).resolve("member.json"), "{\"format\":5}");
+            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("has format 5");
         }
     }
 

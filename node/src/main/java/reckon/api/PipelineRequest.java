@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
 import reckon.plan.ReckonException;
+import reckon.plan.index.IndexHistory;
 
 /**
  * A pipeline to run or explain. Only {@code sql} and {@code input} must be given, and {@code key} for a run.
@@ -18,6 +19,7 @@ import reckon.plan.ReckonException;
  * @param replaces the key of the published run that this one corrects
  * @param expect the files that must be there, and no others of their sources
  * @param maxRejects how many bad rows store_rejects may leave out
+ * @param allowDuplicates whether its keys may be among other runs' claims
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -37,7 +39,8 @@ public record PipelineRequest(
         boolean again,
         @Nullable String replaces,
         List<ExpectedFile> expect,
-        @Nullable Long maxRejects) {
+        @Nullable Long maxRejects,
+        Boolean allowDuplicates) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -48,6 +51,7 @@ public record PipelineRequest(
         if (maxRejects != null && maxRejects < 0) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--max-rejects cannot be negative");
         }
+        allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
         file = Objects.requireNonNullElse(file, "pipeline");
         variables = Objects.requireNonNullElseGet(variables, TreeMap::new);
         timeZone = Objects.requireNonNullElse(timeZone, "UTC");
@@ -55,5 +59,9 @@ public record PipelineRequest(
         without = Objects.requireNonNullElse(without, List.of());
         expect = Objects.requireNonNullElse(expect, List.of());
         edges = Objects.requireNonNullElse(edges, "auto");
+    }
+
+    public IndexHistory.Waivers waivers() {
+        return new IndexHistory.Waivers(allowDuplicates, again);
     }
 }

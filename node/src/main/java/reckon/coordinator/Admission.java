@@ -30,7 +30,7 @@ import reckon.ledger.Run;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
-import reckon.plan.night.Night;
+import reckon.plan.RunProfile;
 import reckon.schedule.WorkerView;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -363,8 +363,8 @@ final class Admission {
                         .awaitWriters(billing.stages().sources(), ticket::waitFor));
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
-        Night night = laps.time("twins", () -> repeats.nightOf(submission));
-        return new Prepared(laps.time("encoding", () -> submission.command(billing, night, published)), repeats);
+        RunProfile profile = repeats.profileOf(submission);
+        return new Prepared(laps.time("encoding", () -> submission.command(billing, profile, published)), repeats);
     }
 
     private PublishedRuns visibleRuns() {

@@ -1,7 +1,6 @@
 package reckon.coordinator;
 
 import java.util.List;
-import java.util.SortedMap;
 import reckon.api.PipelineRequest;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
@@ -13,16 +12,10 @@ import tools.jackson.core.JacksonException;
  * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
  *
  * @param covers the keys of the runs that a roll-up reads
- * @param numberedColumns for each table, those that are made from drawn numbers
  */
-record AdmittedPlan(
-        PipelineRequest request,
-        StagePlan stages,
-        Explanation explanation,
-        List<String> covers,
-        SortedMap<String, List<String>> numberedColumns) {
+record AdmittedPlan(PipelineRequest request, StagePlan stages, Explanation explanation, List<String> covers) {
     /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
-    private static final StoredFormat FORMAT = new StoredFormat(5);
+    private static final StoredFormat FORMAT = new StoredFormat(6);
 
     private static final int FIRST_WITH_REQUEST = 2;
 

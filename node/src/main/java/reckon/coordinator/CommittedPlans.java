@@ -15,7 +15,6 @@ import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.night.InputRecord;
-import reckon.plan.night.Night;
 
 /**
  * Plans a committed run anew that has lost its files and has the plan of another release. It is held to the files and the
@@ -25,7 +24,6 @@ record CommittedPlans(Services services, SchedulerHost scheduler) {
     /** @param seen the ids of the runs that its first plan has seen */
     Command.Admit planOf(Run run, Submission submission, List<String> seen) {
         PipelineRequest request = submission.request();
-        Night night = Objects.requireNonNull(run.profile().night());
         Map<String, Long> sizes = InputVersions.storedRecordOf(
                         services.warehouse().records(), run)
                 .stream()
@@ -51,7 +49,7 @@ record CommittedPlans(Services services, SchedulerHost scheduler) {
         if (changed.isPresent()) {
             throw new ReckonException(DATA, changed.get() + " has changed since the commit");
         }
-        Command.Admit plan = submission.command(billing, night, published);
+        Command.Admit plan = submission.command(billing, billing.profile(""), published);
         if (!plan.seen().equals(seen)) {
             throw new ReckonException(DATA, "published/ no longer shows the runs that it read");
         }

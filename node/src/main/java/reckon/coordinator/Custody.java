@@ -20,6 +20,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Failures;
 import reckon.warehouse.Logbook;
@@ -171,6 +172,12 @@ final class Custody {
         recordedFailures.addAll(survey.failures());
         recordedFailures.retainAll(survey.failures());
         Optional<Standing> objection = survey.objection();
+        if (objection.isEmpty()
+                && last != null
+                && !majority.read(LedgerView::amendments)
+                        .containsAll(survey.logbook().amendments())) {
+            majority.require(new Command.Amend(survey.logbook().amendments(), last.mark()));
+        }
         // Another ledger may have recorded the very numbers that this one has committed since.
         survey.logbook().entries().stream()
                 .filter(entry -> objection.isEmpty() || entry.mark().equals(known) || isOfOwnRun(entry))
@@ -323,5 +330,19 @@ final class Custody {
             standing = null;
             throw e;
         }
+    }
+
+    /** The logbook has them first, and a survey finishes what is cut short. Returns false if another writer came first. */
+    synchronized boolean amend(List<Amendment> amendments) {
+        if (!(standing instanceof Standing.InStep(Logbook.Entry last))) {
+            return false;
+        }
+        var batch = new Amendment.Batch(last.mark().epoch(), last.mark().entry() + 1, amendments);
+        Optional<Logbook.Entry> entry = logbook.amend(last, List.of(batch));
+        if (entry.isPresent()) {
+            majority.require(new Command.Amend(List.of(batch), entry.get().mark()));
+            standing = endingAt(entry.get());
+        }
+        return entry.isPresent();
     }
 }

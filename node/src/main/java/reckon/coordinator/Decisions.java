@@ -4,10 +4,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -21,16 +19,12 @@ import reckon.api.PipelineRequest;
 import reckon.api.RunStatus;
 import reckon.input.Parallel;
 import reckon.ledger.Command;
-import reckon.ledger.LedgerView;
-import reckon.ledger.PublishedRuns;
 import reckon.ledger.Reply;
-import reckon.ledger.Run;
 import reckon.ledger.SeriesTally;
 import reckon.plan.Json;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.TaskReport;
-import reckon.plan.night.Night;
 import reckon.plan.night.Scanned;
 import reckon.raft.Outcome;
 import reckon.schedule.RoundItem;
@@ -168,7 +162,6 @@ final class Decisions implements AutoCloseable {
                 }
             }
         }
-        files.removeIf(file -> Findings.isTable(file.table()));
         return files;
     }
 
@@ -185,34 +178,7 @@ final class Decisions implements AutoCloseable {
                 drawn,
                 files,
                 summary,
-                patiently(() -> nightOf(active, reports, drawn.keySet(), files, work)));
-    }
-
-    private @Nullable Night nightOf(
-            ActiveRun active,
-            List<TaskReport> reports,
-            Set<String> series,
-            List<TaskReport.OutputFile> files,
-            RunFigures work) {
-        Night night = active.run().profile().night();
-        if (night == null) {
-            return null;
-        }
-        PublishedRuns published = majority.read(LedgerView::published);
-        List<Run> replaced = published.lineFrom(active.run().profile().replaces());
-        List<Run> rivals = published.all().reversed().stream()
-                .filter(run ->
-                        !Collections.disjoint(series, run.result().drawn().keySet()))
-                .toList();
-        InputVersions input = versions.apply(active.plan().request());
-        String twin = new FormerTables(active, night, files, work.inputRows()).among(rivals, replaced);
-        return input.keep(
-                active,
-                Findings.addTo(twin.isEmpty() ? night : night.billedAs(twin), reports),
-                rivals.stream().filter(run -> !replaced.contains(run)).toList(),
-                reports,
-                early,
-                sampled -> majority.read(view -> view.isSecondBill(active.run(), sampled, series)));
+                patiently(() -> versions.apply(active.plan().request()).keep(active, reports, early)));
     }
 
     /** All the work is done, so it is worth waiting for a store or a machine that is away. */

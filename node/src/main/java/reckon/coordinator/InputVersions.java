@@ -4,8 +4,8 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.function.Predicate;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.jspecify.annotations.Nullable;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
 import reckon.ledger.Run;
@@ -21,22 +21,13 @@ import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
 record InputVersions(Records records, InputFiles input) {
-    /**
-     * Before the commit, so that no committed run lacks its record. Returns the night with all that the scans learned.
-     *
-     * @param rivals the runs that drew from its series, the latest first
-     * @param isRefused whether the ledger will refuse that night, whose record would then be left behind
-     */
-    Night keep(
-            ActiveRun active,
-            Night night,
-            List<Run> rivals,
-            List<TaskReport> reports,
-            EarlyRecords ahead,
-            Predicate<Night> isRefused) {
+    /** Before the commit, so that no committed run lacks its record. Returns the night with that record's name. */
+    @Nullable
+    Night keep(ActiveRun active, List<TaskReport> reports, EarlyRecords ahead) {
+        Night night = active.run().profile().night();
         List<Source> sources = active.plan().stages().sources();
         SortedMap<String, PinnedFile> pinned = InputRecord.pinnedFiles(sources);
-        if (pinned.isEmpty()) {
+        if (night == null || pinned.isEmpty()) {
             return night;
         }
         List<Scanned> scans = scansOf(reports);
@@ -49,18 +40,8 @@ record InputVersions(Records records, InputFiles input) {
         new Delivery(input, active.plan().request().expect()).requireFinished(sources);
 
         String name = "input-" + DigestUtils.sha256Hex(bytes) + ".bin";
-        Night read = night.read(scans, name);
-        Night sampled = read.repeating(new RepeatedFiles(records, sources).of(read, rivals));
-        if (!isRefused.test(sampled)) {
-            records.add(name, bytes);
-        }
-        return sampled;
-    }
-
-    /** False if the warehouse has lost it. */
-    boolean hasRecordOf(Run run) {
-        Night night = run.profile().night();
-        return night == null || night.input().isEmpty() || records.exists(night.input());
+        records.add(name, bytes);
+        return night.withInput(name);
     }
 
     /** A run that is made again keeps its record. If that was lost with its files, they must be as they were pinned. */

@@ -25,7 +25,9 @@ import reckon.plan.PublishedPath;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.SourceSpec;
+import reckon.plan.index.IndexHistory;
 import reckon.planner.rewrite.RowSources;
+import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
 /** What {@code published/} shows to one request: the ledger says which runs, and their manifests which files. */
@@ -57,7 +59,13 @@ public final class PublishedView {
     public static PublishedView of(Warehouse warehouse, @Nullable String replaces) {
         LedgerState ledger = new LedgerState();
         var _ = ledger.apply(0, 0, new Command.CatchUp(warehouse.receipts()));
+        var _ = ledger.apply(
+                1, 0, new Command.Amend(new Logbook(warehouse).read(null).amendments(), null));
         return new PublishedView(ledger.view().published(), warehouse, null, replaces);
+    }
+
+    public IndexHistory history(String index) {
+        return runs.indexes().history(index, key, replaces);
     }
 
     /** A file that two paths match is there twice, and is read once. */

@@ -29,6 +29,7 @@ import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 import reckon.raft.Outcome;
 import reckon.warehouse.Warehouse;
 
@@ -323,6 +324,15 @@ final class Publisher implements AutoCloseable {
         withinTerm(() -> {
             verify();
             custody.makeVoid(first);
+        });
+    }
+
+    /** Blocks until the logbook and the ledger have these amendments to the indexes. */
+    void amend(List<Amendment> amendments) {
+        withinTerm(() -> {
+            do {
+                verify();
+            } while (!amendments.isEmpty() && !custody.amend(amendments));
         });
     }
 

@@ -24,13 +24,14 @@ import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 import reckon.warehouse.Contents;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;
 
 /** Fences out every other ledger, and only then learns what they have committed. Its methods block. */
 final class Recovery {
-    /** Each has its night's samples, and a command is limited in size and time. */
+    /** A command is limited in size and time. */
     private static final int RECEIPTS_A_COMMAND = 100;
 
     /** The ledger no longer has their names. Without any, a later recovery would publish the run as an empty one. */
@@ -70,7 +71,9 @@ final class Recovery {
                     seriesWith(contents));
         } while (taken.isEmpty());
         Contents contents = warehouse.contents();
-        Logbook.Entry last = enterLost(taken.get(), Lists.join(before.receipts(), contents.receipts()));
+        Logbook.Entry last = enterLost(
+                exchangeAmendments(taken.get(), before.amendments()),
+                Lists.join(before.receipts(), contents.receipts()));
         List<Receipt> unknown = finishUnknown(before, contents);
         unknown.stream()
                 .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
@@ -99,11 +102,23 @@ final class Recovery {
             if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT && !ids.contains(run.id())) {
                 last = logbook.append(
                                 last, last.series(), new Publication(Retiring.fromLedger(majority, run), LOST_FILES))
-                        .orElseThrow(() -> refusal("Another coordinator has written to the warehouse meanwhile. Run "
-                                + Survey.RECOVER + " again."));
+                        .orElseThrow(Recovery::overtaken);
             }
         }
         return last;
+    }
+
+    /** Gives the ledger and the logbook each other's amendments to the indexes. Returns the last entry. */
+    private Logbook.Entry exchangeAmendments(Logbook.Entry last, List<Amendment.Batch> entered) {
+        List<Amendment.Batch> lost = Lists.filter(majority.read(LedgerView::amendments), own -> !entered.contains(own));
+        if (!entered.isEmpty()) {
+            majority.require(new Command.Amend(entered, null));
+        }
+        return lost.isEmpty() ? last : logbook.amend(last, lost).orElseThrow(Recovery::overtaken);
+    }
+
+    private static ReckonException overtaken() {
+        return refusal("Another coordinator has written to the warehouse meanwhile. Run " + Survey.RECOVER + " again.");
     }
 
     /** A commit that never reached a majority has moved this ledger's series, which cannot move back. */

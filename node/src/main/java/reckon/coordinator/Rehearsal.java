@@ -14,7 +14,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import org.apache.commons.io.IOUtils;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
@@ -116,10 +115,7 @@ public final class Rehearsal {
                 cluster,
                 planning -> new Billing(request, planning));
         Command.Admit admit = new Submission("", request, Instant.now(), 0)
-                .command(
-                        billing,
-                        billing.night(Instant.now(), UnaryOperator.identity(), ""),
-                        new PublishedRuns(List.of()));
+                .command(billing, billing.profile(""), new PublishedRuns(List.of()));
         var _ = new Work(
                         AdmittedPlan.decode(admit.plan()).stages(),
                         new RunSettings("", "", "", "UTC", new TreeMap<>(), 0))

@@ -1,10 +1,8 @@
 package reckon.coordinator;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import reckon.input.InputFiles;
 import reckon.ledger.LedgerView;
@@ -13,45 +11,29 @@ import reckon.ledger.Replacements;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.ledger.Run;
+import reckon.plan.RunProfile;
 import reckon.plan.Source;
 import reckon.plan.TaskReport.OutputFile;
-import reckon.plan.night.Night;
 import reckon.s3.S3Address;
 
-/** Compares a submission's files with those of runs that look the same to the ledger. Its methods block. */
+/** Compares a submission's files with those of its key's run. Its methods block. */
 record Repeats(Services services, InputVersions versions, Billing billing) {
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
-    Night nightOf(Submission submission) {
+    RunProfile profileOf(Submission submission) {
         PublishedRuns published = services.majority().read(LedgerView::published);
-        List<Run> committed = published.all();
-        Optional<Run> repeated = committed.stream()
-                .filter(run -> run.key().equals(submission.key()))
-                .findFirst();
-        FormerDigests former = new FormerDigests(submission.request(), billing);
-        requireTablesOfFormer(submission, published);
-        // The ledger does not look for twins of a key that it has.
-        if (!billing.drawsNumbers() || repeated.isPresent()) {
-            return billing.night(
-                    submission.time(),
-                    UnaryOperator.identity(),
-                    repeated.filter(run -> run.profile().night() == null)
-                            .map(_ -> former.ofFirstRelease())
-                            .orElse(""));
-        }
-        List<Run> replaced = published.lineFrom(submission.request().replaces());
-        List<Run> rivals =
-                committed.stream().filter(run -> !replaced.contains(run)).toList();
-        // A run that may bill again can share the identity of others: a later one is compared with the files of each.
-        return billing.night(
-                submission.time(),
-                identity -> submission.request().again() ? identity : distinguish(identity, rivals),
-                former.among(rivals));
+        RunProfile profile = billing.profile(published
+                .find(submission.key())
+                .filter(run -> run.profile().night() == null)
+                .map(_ -> RunDigest.ofFirstRelease(billing))
+                .orElse(""));
+        requireTablesOfFormer(profile, published);
+        return profile;
     }
 
     /** The ledger does not know the tables of a run of stored format 1, but its manifest does. */
-    private void requireTablesOfFormer(Submission submission, PublishedRuns published) {
-        published.lineFrom(submission.request().replaces()).stream()
+    private void requireTablesOfFormer(RunProfile profile, PublishedRuns published) {
+        published.lineFrom(profile.replaces()).stream()
                 .limit(1)
                 .filter(run -> !run.profile().recorded()
                         && published.replacementOf(run.key()).isEmpty())
@@ -60,9 +42,7 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
                 .flatMap(found -> Replacements.unlessTablesFit(
                         found.receipt().key(),
                         found.files().stream().map(OutputFile::table).distinct().toList(),
-                        submission.profileOf(
-                                billing.stages(), billing.night(submission.time(), UnaryOperator.identity(), "")),
-                        published)
+                        profile)
                         .stream())
                 .findFirst()
                 .ifPresent(refused -> {
@@ -107,23 +87,6 @@ record Repeats(Services services, InputVersions versions, Billing billing) {
             }
         }
         return run;
-    }
-
-    /**
-     * Files can differ where admission does not look. If those of the runs with this identity do, the submission gets
-     * another, which the next submission of the same files will arrive at too.
-     */
-    private String distinguish(String identity, List<Run> committed) {
-        List<Run> alike = committed.stream()
-                .filter(run -> Optional.ofNullable(run.profile().night())
-                        .map(Night::identity)
-                        .equals(Optional.of(identity)))
-                .toList();
-        boolean differs = !alike.isEmpty()
-                && alike.stream()
-                        .allMatch(run -> versions.hasRecordOf(run)
-                                && versions.changedSince(run, billing.files()).isPresent());
-        return differs ? distinguish(Billing.hashOf(identity + alike.getFirst().id()), committed) : identity;
     }
 
     /** A run of stored format 1 kept no hash of what it read, so only the times of its files can tell. */

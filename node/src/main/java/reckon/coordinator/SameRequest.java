@@ -23,7 +23,7 @@ final class SameRequest {
         PipelineRequest request = submission.request();
         Optional<Execution> open = services.majority().read(view -> view.execution(run.id()));
         if (open.isEmpty()) {
-            return FormerDigests.digest(request, filesOf(run, services)).equals(run.digest());
+            return RunDigest.of(request, filesOf(run, services)).equals(run.digest());
         }
         byte[] plan = open.get().plan();
         PipelineRequest first = Unplanned.is(run) ? Unplanned.decode(plan) : AdmittedPlan.requestOf(plan);

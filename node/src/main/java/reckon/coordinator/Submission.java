@@ -13,7 +13,6 @@ import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 import reckon.plan.RunProfile;
 import reckon.plan.StagePlan;
-import reckon.plan.night.Night;
 import reckon.planner.explain.Explanation;
 import reckon.warehouse.Warehouse;
 
@@ -37,32 +36,22 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
     }
 
     /** @param published what the plan has seen */
-    Command.Admit command(Billing billing, Night night, PublishedRuns published) {
+    Command.Admit command(Billing billing, RunProfile profile, PublishedRuns published) {
         StagePlan plan = billing.stages();
-        RunProfile profile = profileOf(plan, night);
         // A night that reads its own earlier tables would list every night before it, and that for good.
         List<String> covers = readsItsOwnTables(profile)
                 ? List.of()
                 : published.shownTo(profile).stream().map(Run::key).toList();
         return new Command.Admit(
                 key,
-                FormerDigests.digest(request, billing.files().values()),
+                RunDigest.of(request, billing.files().values()),
                 plan.drawsNumbers(),
                 request.again(),
                 time.toEpochMilli(),
                 deadlineMillis,
-                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers, billing.numberedColumns())
-                        .encode(),
+                new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers).encode(),
                 profile,
                 published.seenBy(profile));
-    }
-
-    RunProfile profileOf(StagePlan plan, Night night) {
-        List<String> tables = plan.tables().stream()
-                .map(StagePlan.Table::name)
-                .filter(name -> !Findings.isTable(name))
-                .toList();
-        return new RunProfile(true, tables, Planning.publishedPaths(plan.sources()), request.replaces(), night);
     }
 
     private boolean readsItsOwnTables(RunProfile profile) {

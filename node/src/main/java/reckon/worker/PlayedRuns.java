@@ -12,8 +12,6 @@ import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
-import reckon.input.RowSampler;
-import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.RunSettings;
@@ -106,14 +104,7 @@ final class PlayedRuns implements AutoCloseable {
             Pipeline pipeline = Binder.bind(
                     "warm-up", MadeUpJob.sql(), new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"), catalog::pin);
             try (SampledStatistics statistics = SampledStatistics.open(ReadFields.of(pipeline), catalog::sample)) {
-                StagePlan plan = Planner.plan(pipeline, statistics, options).plan();
-                return new StagePlan(
-                        Lists.map(
-                                plan.sources(), source -> RowSampler.ask(source, RowSampler.Depth.SCANNED, List.of())),
-                        plan.stages(),
-                        plan.edges(),
-                        plan.rounds(),
-                        plan.tables());
+                return Planner.plan(pipeline, statistics, options).plan();
             }
         }
     }

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 import reckon.plan.night.FileRead;
-import reckon.plan.night.RowSample;
 import reckon.plan.night.Scanned;
 import reckon.plan.night.Spellings;
 
@@ -34,7 +33,6 @@ class EarlyRecordsTest {
     }
 
     private static Scanned scanOf(String stamp) {
-        return new Scanned(
-                0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)), RowSample.NONE, Spellings.NONE);
+        return new Scanned(0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)), Spellings.NONE);
     }
 }

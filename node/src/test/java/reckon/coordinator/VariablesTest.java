@@ -7,35 +7,39 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.plan.night.Night;
 
 class VariablesTest {
+    /** The second column is what releases 0.5.0 to 0.8.0 recorded. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            getvariable('v')                | 2027-01-04           | 2027-01-04T00:00:00+00:00 | true
-            getvariable('v')                | 2027/1/4             | 2027-01-04 00:00:00.000   | true
-            getvariable('v')                | 2027-01-04 03:00:00  | 2027-01-04T03:00:00Z      | true
-            getvariable('v')                | 2027-01-04 03:00:00  | 2027-01-04 04:00:00       | false
-            getvariable('v')::DATE          | 2027-01-04 03:00:00  | 2027-01-04                | true
-            CAST(getvariable('V') AS DATE)  | 2027-01-04 03:00:00  | 2027-01-04 04:00:00       | true
-            getvariable('v')::DATE          | 2027-01-04           | 2027-01-05                | false
-            getvariable('v')                | 20270104             | 2027-01-04                | true
-            getvariable('v')                | 2027-1               | 2027-01                   | true
-            getvariable('v')                | 07                   | 7.0                       | true
-            getvariable('v')                | 7                    | 70                        | false
-            getvariable('v')                | true                 | TRUE                      | true
-            """)
-    void spellingsOfOneValueAreEqual(String use, String one, String other, boolean equal) {
-        assertThat(values(use, one).equals(values(use, other))).isEqualTo(equal);
+    @CsvSource({
+        "2027-01-04, 2027-01-04, 2027-01-04",
+        "2027/1/4, 2027-01-04, 2027-01-04",
+        "20270104, 2027-01-04, 20270104",
+        "2027-01, 2027-01, 2027-01",
+        "2027-01-04 03:00:00, 2027-01-04,",
+        "north, a hash, north",
+        "south, a hash,"
+    })
+    void aVariableIsRecoveredOnlyIfItsHashConfirmsIt(String text, String recorded, String recovered) {
+        Night earlier = new Night("UTC", "", "", of(text).hashes(), of(recorded).read(), "");
+        assertThat(of("north").recoveredFrom(earlier).get("v")).isEqualTo(recovered);
     }
 
-    /** Nights of earlier releases are known by it. */
+    @Test
+    void onlyPeriodsAreRecordedAsTheyAre() {
+        assertThat(of("2027-01-04T03:00:00+01:00").periods()).containsValue("2027-01-04T03:00:00+01:00");
+        assertThat(of("secret").periods()).isEmpty();
+    }
+
+    /** Ledgers of earlier releases have it. */
     @Test
     void theHashOfATextNeverChanges() {
-        assertThat(new Variables("", new TreeMap<>(Map.of("a", "2027-01-04", "b", "2027-01-04T00:00:00Z"))).texts())
-                .isEqualTo(Map.of("a", Billing.hashOf("2027-1-4"), "b", Billing.hashOf("2027-01-04T00:00:00Z")));
+        assertThat(of("2027-01-04").hashes()).containsValue(Night.hashOf("2027-1-4"));
+        assertThat(of("2027-01-04T00:00:00Z").hashes()).containsValue(Night.hashOf("2027-01-04T00:00:00Z"));
     }
 
-    private static Map<String, String> values(String use, String text) {
-        return new Variables("CREATE TABLE t AS SELECT " + use, new TreeMap<>(Map.of("v", text))).values();
+    private static Variables of(String text) {
+        return new Variables(new TreeMap<>(Map.of("v", text)));
     }
 }

@@ -34,6 +34,14 @@ public record Receipt(
     }
 
     public Receipt with(Retention newRetention) {
+        return with(profile, newRetention);
+    }
+
+    public Receipt with(RunProfile newProfile) {
+        return with(newProfile, retention);
+    }
+
+    private Receipt with(RunProfile newProfile, Retention newRetention) {
         return new Receipt(
                 ledgerId,
                 logIndex,
@@ -45,7 +53,7 @@ public record Receipt(
                 drawn,
                 seriesEnds,
                 summary,
-                profile,
+                newProfile,
                 newRetention);
     }
 

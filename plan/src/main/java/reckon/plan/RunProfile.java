@@ -2,6 +2,7 @@ package reckon.plan;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.index.IndexUse;
 import reckon.plan.night.Night;
 
 /**
@@ -11,22 +12,34 @@ import reckon.plan.night.Night;
  * @param tables the names of its outputs
  * @param reads its paths under {@code published/}
  * @param replaces the key of the run that it corrects
- * @param night what it bills; null for a run of stored format 1
+ * @param night what it was asked to do; null for a run of stored format 1
+ * @param indexes null up to stored format 3, and while the run has no plan
  */
 public record RunProfile(
         boolean recorded,
         List<String> tables,
         List<String> reads,
         @Nullable String replaces,
-        @Nullable Night night) {
+        @Nullable Night night,
+        @Nullable IndexUse indexes) {
     public static final RunProfile UNRECORDED = new RunProfile(false, List.of(), List.of(), null);
 
     public RunProfile(boolean recorded, List<String> tables, List<String> reads, @Nullable String replaces) {
-        this(recorded, tables, reads, replaces, null);
+        this(recorded, tables, reads, replaces, null, null);
     }
 
     public RunProfile billing(@Nullable Night billed) {
-        return new RunProfile(recorded, tables, reads, replaces, billed);
+        return new RunProfile(recorded, tables, reads, replaces, billed, indexes);
+    }
+
+    /** With the claims that these files of the run hold. */
+    public RunProfile writtenAs(List<TaskReport.OutputFile> files) {
+        return new RunProfile(
+                recorded, tables, reads, replaces, night, indexes == null ? null : indexes.writtenAs(files));
+    }
+
+    public IndexUse use() {
+        return indexes == null ? IndexUse.NONE : indexes;
     }
 
     public List<PublishedPath> paths() {

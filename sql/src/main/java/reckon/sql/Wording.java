@@ -20,10 +20,6 @@ public final class Wording {
                 .toList();
     }
 
-    public static boolean readsClock(String sql) {
-        return Clock.isMentioned(new Fragment(sql, Lexer.tokens(sql)));
-    }
-
     /** By name in lower case. A variable that only an unread view or an uncalled macro mentions is not read. */
     public static SortedMap<String, String> variablesRead(String sql, Map<String, String> variables) {
         SortedMap<String, String> read = new TreeMap<>();

@@ -4,11 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.columns.RowFilter;
@@ -16,7 +12,6 @@ import reckon.columns.Vector;
 import reckon.columns.Vectors;
 import reckon.parquet.Workspace;
 import reckon.plan.Column;
-import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
@@ -24,18 +19,12 @@ import reckon.plan.night.Spellings;
 
 /** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
 final class OpenSplit implements FileRows {
-    private static final int AGAIN_ROWS = 4_096;
 
     private final List<Column> columns;
     private final Queries queries;
     private final Pin pin;
     private final HashedFile file;
-    private final Selection selection;
-    /** The scan's stored columns, and more after them. */
-    private final Function<List<StoredColumn>, FileRows> storedWith;
-
-    private final int storedColumns;
-    private FileRows stored;
+    private final FileRows stored;
     private final int[] storedIndexes;
     private final @Nullable String[] constantSql;
     private final @Nullable Vector[] constants;
@@ -50,7 +39,6 @@ final class OpenSplit implements FileRows {
             Workspace workspace,
             Queries queries) {
         this.columns = selection.columns();
-        this.selection = selection;
         this.queries = queries;
         pin = opened.pin();
         file = opened.file();
@@ -65,10 +53,7 @@ final class OpenSplit implements FileRows {
                             ? bounds.apply(storedIndexes[column])
                                     .filter(ends -> keyed[column] == null || keyed[column].agreesWith(ends, 2))
                             : Optional.of(constant(column, 2)));
-            Pieces pieces = opened.pieces();
-            storedColumns = wanted.size();
-            storedWith = more -> pieces.rows(split, Lists.join(wanted, more), test, workspace, queries);
-            stored = storedWith.apply(List.of());
+            stored = opened.pieces().rows(split, wanted, test, workspace, queries);
         } catch (RuntimeException e) {
             file.close();
             throw e;
@@ -144,39 +129,6 @@ final class OpenSplit implements FileRows {
             constants[column] = constant;
         }
         return Vectors.repeat(constant, 0, count);
-    }
-
-    /** Goes over the passing rows again. Of its folder keys, those that the scan reads count. */
-    void sampleWholeRows(WholeRows into) {
-        List<Vector> keys = IntStream.range(0, columns.size())
-                .boxed()
-                .filter(column -> constantSql[column] != null
-                        && pin.folderKeys()
-                                .containsKey(Layout.keyOf(columns.get(column).name())))
-                .map(column -> constant(column, 1))
-                .toList();
-        if (pin.file().rows() > 0) {
-            into.sample(pin, keys, this::readAgain);
-        }
-    }
-
-    private void readAgain(List<StoredColumn> more, Consumer<Batch> take) {
-        FileRows first = stored;
-        try (FileRows again = storedWith.apply(more)) {
-            stored = again;
-            for (int count = advance(AGAIN_ROWS); count > 0; count = advance(AGAIN_ROWS)) {
-                int[] rows = selection.passingRows(this, count);
-                if (rows.length > 0) {
-                    take.accept(new Batch(
-                            rows.length,
-                            IntStream.range(storedColumns, storedColumns + more.size())
-                                    .mapToObj(column -> again.read(column, rows, rows.length))
-                                    .toList()));
-                }
-            }
-        } finally {
-            stored = first;
-        }
     }
 
     /** Hashes the bytes that nothing needed too, unless the store has a version of them. A file's splits cover it together. */

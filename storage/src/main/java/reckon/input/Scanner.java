@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.Batch;
@@ -17,7 +16,6 @@ import reckon.plan.Source;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
-import reckon.plan.night.RowSample;
 import reckon.plan.night.Scanned;
 import reckon.plan.night.Spellings;
 
@@ -30,7 +28,7 @@ public final class Scanner implements BatchStream {
     private final SplitQueue splits;
     private final Selection selection;
     private final Workspace workspace = Workspace.acquire();
-    private final Optional<RowSampler> sampler;
+
     private final List<FileRead> reads = new ArrayList<>();
     private Spellings spellings = Spellings.NONE;
     private boolean closed;
@@ -49,7 +47,6 @@ public final class Scanner implements BatchStream {
                 cached,
                 (file, split) -> new OpenSplit(file, split, source, selection, workspace, queries));
         this.selection = selection;
-        sampler = RowSampler.ifAsked(source, splits, selection.outputs());
     }
 
     /**
@@ -92,12 +89,7 @@ public final class Scanner implements BatchStream {
     public Scanned scanned(int index) {
         // A scan under a limit stops in the middle of a split.
         Stream<FileRead> unfinished = Stream.ofNullable(current).map(OpenSplit::hashed);
-        return new Scanned(
-                index,
-                Stream.concat(reads.stream(), unfinished).toList(),
-                sampler.map(taken -> taken.sample(inputRows(), !splits.hasMore()))
-                        .orElse(RowSample.NONE),
-                spellings());
+        return new Scanned(index, Stream.concat(reads.stream(), unfinished).toList(), spellings());
     }
 
     /** Of what it has read so far. */
@@ -129,8 +121,6 @@ public final class Scanner implements BatchStream {
             batch = rows == 0 ? null : selection.apply(split, rows);
             if (rows == 0) {
                 finish(split);
-            } else if (batch != null && sampler.isPresent()) {
-                sampler.get().add(source.files().get(splits.split().file()), batch);
             }
         } finally {
             // If the file was rewritten under us, that is the cause of any other failure.
@@ -147,7 +137,7 @@ public final class Scanner implements BatchStream {
     }
 
     private void finish(OpenSplit split) {
-        sampler.flatMap(RowSampler::whole).ifPresent(split::sampleWholeRows);
+
         if (source.spec().format() == Format.PARQUET && !source.spec().published()) {
             split.hashShareOf(splits.split());
         }

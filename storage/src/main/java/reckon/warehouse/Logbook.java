@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -25,6 +26,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
 import reckon.s3.S3Store;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -41,19 +43,25 @@ public final class Logbook {
     static final String IDENTITY = "identity.json";
     private static final String PREFIX = "log-";
     private static final Pattern NAME = Pattern.compile(PREFIX + "(.+)-([0-9]{10})\\.json");
-    private static final StoredFormat FORMAT = new StoredFormat(1);
+    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
 
     /**
      * @param nonce tells a writer its own entry from an equal one
      * @param series the last number that any ledger is known to have used
-     * @param run one that is to be published, or that is void; null for a takeover or a new series
+     * @param run one that is to be published, or that is void; null for a takeover, a new series or amendments
+     * @param amendments to the unique indexes
      */
     public record Entry(
             WarehouseMark mark,
             String ledgerId,
             String nonce,
             SortedMap<String, Long> series,
-            @Nullable Receipt run) {}
+            @Nullable Receipt run,
+            List<Amendment.Batch> amendments) {
+        public Entry {
+            amendments = Objects.requireNonNullElse(amendments, List.of());
+        }
+    }
 
     /**
      * A part of the logbook.
@@ -69,6 +77,12 @@ public final class Logbook {
             SortedMap<String, Long> all = new TreeMap<>();
             entries.forEach(entry -> entry.series().forEach((name, end) -> all.merge(name, end, Math::max)));
             return all;
+        }
+
+        public List<Amendment.Batch> amendments() {
+            return entries.stream()
+                    .flatMap(entry -> entry.amendments().stream())
+                    .toList();
         }
 
         public List<Receipt> receipts() {
@@ -213,7 +227,9 @@ public final class Logbook {
         // Looking first also guards a store that ignores the condition on the write.
         return has(mark)
                 ? Optional.empty()
-                : write(new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null), List.of());
+                : write(
+                        new Entry(mark, ledgerId, Names.unique(), merged(before.series(), series), null, List.of()),
+                        List.of());
     }
 
     /**
@@ -222,6 +238,16 @@ public final class Logbook {
      * @param run one that is committed, or void
      */
     public Optional<Entry> append(Entry last, SortedMap<String, Long> series, @Nullable Publication run) {
+        return append(last, series, run, List.of());
+    }
+
+    /** Likewise, with an entry that amends the indexes. */
+    public Optional<Entry> amend(Entry last, List<Amendment.Batch> amendments) {
+        return append(last, last.series(), null, amendments);
+    }
+
+    private Optional<Entry> append(
+            Entry last, SortedMap<String, Long> series, @Nullable Publication run, List<Amendment.Batch> amendments) {
         WarehouseMark mark = new WarehouseMark(
                 last.mark().warehouseId(), last.mark().epoch(), last.mark().entry() + 1);
         Entry entry = new Entry(
@@ -229,7 +255,8 @@ public final class Logbook {
                 last.ledgerId(),
                 Names.unique(),
                 merged(last.series(), series),
-                run == null ? null : run.receipt());
+                run == null ? null : run.receipt(),
+                amendments);
         return endsAt(last) ? write(entry, run == null ? List.of() : run.files()) : Optional.empty();
     }
 

@@ -23,7 +23,7 @@ import tools.jackson.databind.DeserializationFeature;
  */
 record Manifest(int format, Receipt receipt, List<OutputFile> files) {
     static final String FILE_NAME = "_run.json";
-    private static final StoredFormat FORMAT = new StoredFormat(2, 1);
+    private static final StoredFormat FORMAT = new StoredFormat(3, 1);
 
     Manifest(Receipt receipt, List<OutputFile> files) {
         this(FORMAT.version(), receipt, files);

@@ -85,7 +85,8 @@ final class SmallCluster implements AutoCloseable {
                         true,
                         null,
                         List.of(),
-                        null),
+                        null,
+                        false),
                 _ -> {});
     }
 

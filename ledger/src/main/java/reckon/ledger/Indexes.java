@@ -1,0 +1,237 @@
+package reckon.ledger;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
+import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
+import reckon.plan.index.Claims;
+import reckon.plan.index.IndexHistory;
+import reckon.plan.index.IndexUse;
+import reckon.plan.index.KeyColumn;
+import reckon.plan.night.Night;
+
+/** The unique indexes at one moment: what the committed runs claimed, as amended since. It never changes. */
+public final class Indexes {
+    /** Sets {@link #versionFor} apart from the ids of the runs that a plan has seen. */
+    static final String VERSION_PREFIX = "claims ";
+
+    public enum Origin {
+        DECLARED,
+        ADOPTED,
+        SKIPPED,
+        FORGOTTEN
+    }
+
+    /** @param claims null if they are skipped or forgotten */
+    public record Entry(Run run, Origin origin, @Nullable Claims claims) {}
+
+    private final PublishedRuns runs;
+    /** By index, and then by the run's key. */
+    private final SortedMap<String, Map<String, Entry>> entries = new TreeMap<>();
+
+    private final Map<String, List<KeyColumn>> columns = new HashMap<>();
+    private final Set<Amendment> exemptions = new HashSet<>();
+
+    Indexes(PublishedRuns runs, List<Amendment.Batch> amendments) {
+        this.runs = runs;
+        for (Run run : runs.all()) {
+            run.profile().use().claims().forEach(claims -> put(claims.index(), run.key(), Origin.DECLARED, claims));
+        }
+        amendments.forEach(batch -> batch.amendments().forEach(this::apply));
+    }
+
+    private void apply(Amendment amendment) {
+        String index = amendment.index();
+        switch (amendment) {
+            case Amendment.Adopted adopted -> put(index, adopted.run(), Origin.ADOPTED, adopted.claims());
+            case Amendment.Skipped skipped -> {
+                if (entryOf(index, skipped.run()).isEmpty()) {
+                    put(index, skipped.run(), Origin.SKIPPED, null);
+                }
+            }
+            case Amendment.Forgotten forgotten ->
+                heldBy(index, forgotten.run()).ifPresent(held -> put(index, held.run(), Origin.FORGOTTEN, null));
+            case Amendment.Exempted exempted -> exemptions.add(exempted);
+        }
+    }
+
+    private void put(String index, String key, Origin origin, @Nullable Claims claims) {
+        runs.find(key).ifPresent(run -> {
+            entries.computeIfAbsent(index, _ -> new HashMap<>()).put(key, new Entry(run, origin, claims));
+            if (claims != null) {
+                columns.putIfAbsent(index, claims.columns());
+            }
+        });
+    }
+
+    /** Sorted. */
+    public List<String> names() {
+        return List.copyOf(entries.keySet());
+    }
+
+    /** As its first use fixed them; empty before that. */
+    public List<KeyColumn> columnsOf(String index) {
+        return columns.getOrDefault(index, List.of());
+    }
+
+    /** Oldest first, with those of replaced runs. */
+    public List<Entry> entriesOf(String index) {
+        return runs.all().stream()
+                .flatMap(run -> entryOf(index, run.key()).stream())
+                .toList();
+    }
+
+    /** The indexes in which an operator has left the run without claims. */
+    public List<String> skippedBy(Run run) {
+        return Lists.filter(
+                names(),
+                index -> entryOf(index, run.key())
+                        .filter(entry -> entry.origin == Origin.SKIPPED)
+                        .isPresent());
+    }
+
+    /** Sorted, with those that it was adopted into. Forgetting its claims does not undo a declaration. */
+    List<String> declaredBy(@Nullable String key) {
+        return Lists.filter(
+                names(),
+                index -> entryOf(index, key)
+                        .filter(entry -> entry.origin != Origin.SKIPPED)
+                        .isPresent());
+    }
+
+    private Optional<Entry> entryOf(String index, @Nullable String key) {
+        return Optional.ofNullable(entries.get(index)).map(byKey -> byKey.get(key));
+    }
+
+    private Optional<IndexHistory.Held> heldBy(String index, @Nullable String key) {
+        return entryOf(index, key)
+                .flatMap(entry -> Optional.ofNullable(entry.claims)
+                        .map(claims -> new IndexHistory.Held(entry.run.key(), claims)));
+    }
+
+    /** What a request finds in an index. The repeat of a key does not find its own run. */
+    public IndexHistory history(String index, @Nullable String key, @Nullable String replaces) {
+        List<Run> others =
+                Lists.filter(runs.standingBeside(replaces), run -> !run.key().equals(key));
+        // A key may have been claimed ever since the first run of the line.
+        List<String> line = Lists.map(runs.lineFrom(replaces), Run::key);
+        List<String> later = runs.all().stream()
+                .dropWhile(run -> !line.contains(run.key()))
+                .filter(run -> runs.stands(run)
+                        && !line.contains(run.key())
+                        && !run.key().equals(key))
+                .filter(run -> declaredBy(run.key()).contains(index)
+                        || run.profile().use().claimed().contains(index))
+                .map(Run::key)
+                .toList();
+        return new IndexHistory(
+                index,
+                columnsOf(index),
+                others.stream()
+                        .flatMap(run -> heldBy(index, run.key()).stream())
+                        .toList(),
+                heldBy(index, replaces).orElse(null),
+                later);
+    }
+
+    /** A hash of all that the run's workers read of the indexes. Empty if they read nothing. */
+    Optional<String> versionFor(RunProfile profile) {
+        IndexUse use = profile.use();
+        Stream<IndexHistory> compared = use.claims().stream()
+                .flatMap(own -> Stream.of(history(own.index(), null, profile.replaces()))
+                        .filter(found -> !found.decides(own)));
+        List<IndexHistory> read = Stream.concat(
+                        compared, use.claimed().stream().map(index -> history(index, null, profile.replaces())))
+                .toList();
+        return read.isEmpty() ? Optional.empty() : Optional.of(VERSION_PREFIX + Night.hashOf(read));
+    }
+
+    /** The indexes that a run reads, claims keys in, or releases keys of. */
+    List<String> touchedBy(RunProfile profile) {
+        return Lists.join(
+                Lists.join(profile.use().declared(), profile.use().claimed()), declaredBy(profile.replaces()));
+    }
+
+    /** The run's indexes that the pipeline would have to declare to follow it, and does not. */
+    List<String> undeclared(RunProfile profile, Run run) {
+        List<String> own = profile.use().declared();
+        return Lists.filter(
+                declaredBy(run.key()),
+                index -> !own.contains(index) && !exemptions.contains(new Amendment.Exempted(own, index)));
+    }
+
+    /** Whether a pipeline that declares the index could not share a series with the run. */
+    boolean lacks(Run run, String index) {
+        return entryOf(index, run.key()).isEmpty()
+                && !exemptions.contains(new Amendment.Exempted(declaredBy(run.key()), index));
+    }
+
+    /** The standing runs without claims in the index whose rows the pipeline might bill again, oldest first. */
+    public List<Run> lacking(RunProfile profile, String index) {
+        return Lists.filter(mayPrecede(profile), run -> lacks(run, index));
+    }
+
+    /**
+     * Those of {@link #lacking} that need no operator's word, since they are the pipeline's own. There are none if it has
+     * dropped one of their indexes, so that a misspelt name adopts nothing.
+     */
+    public List<Run> adoptable(RunProfile profile, String index) {
+        List<Run> own = Lists.filter(runs.standingBeside(null), run -> precedes(run, profile));
+        return own.stream().allMatch(run -> undeclared(profile, run).isEmpty())
+                ? Lists.filter(own, run -> lacks(run, index))
+                : List.of();
+    }
+
+    /** What lets the pipeline share its series with the standing runs as they are, and with later ones of their kinds. */
+    public List<Amendment> skipsFor(RunProfile profile) {
+        List<String> own = profile.use().declared();
+        return mayPrecede(profile).stream()
+                .filter(_ -> !own.isEmpty())
+                .<Amendment>mapMulti((run, skips) -> {
+                    List<String> theirs = declaredBy(run.key());
+                    undeclared(profile, run).forEach(index -> skips.accept(new Amendment.Exempted(own, index)));
+                    for (String index : Lists.filter(own, name -> lacks(run, name))) {
+                        skips.accept(new Amendment.Skipped(run.key(), index));
+                        // An earlier form of this pipeline gets no exemption, or it could go on without the index.
+                        if (!own.containsAll(theirs)) {
+                            skips.accept(new Amendment.Exempted(theirs, index));
+                        }
+                    }
+                })
+                .distinct()
+                .toList();
+    }
+
+    /** A pipeline that computes a series may draw from any. */
+    private List<Run> mayPrecede(RunProfile profile) {
+        return Lists.filter(
+                runs.standingBeside(null),
+                run -> precedes(run, profile)
+                        || (profile.use().computesSeries()
+                                && !run.result().drawn().isEmpty()));
+    }
+
+    /** Whether the pipeline replaces the run or names one of its series, or else has the very same tables. */
+    private static boolean precedes(Run run, RunProfile profile) {
+        IndexUse use = profile.use();
+        return run.key().equals(profile.replaces())
+                || drewFrom(run, use.series())
+                || ((use.series().isEmpty() || use.computesSeries())
+                        && Set.copyOf(run.profile().tables()).equals(Set.copyOf(profile.tables())));
+    }
+
+    static boolean drewFrom(Run run, Collection<String> series) {
+        return !Collections.disjoint(run.result().drawn().keySet(), series);
+    }
+}
