@@ -2,19 +2,16 @@ package reckon.acceptance.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
@@ -47,7 +44,6 @@ class SqlLimitsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             FROM (FROM numbered) LIMIT 100 PERCENT                                                     | would have a gap
-            SELECT list_transform(list({n: n}), x -> x.n) FROM numbered                                | would have a gap
             FROM t JOIN (SELECT '3' AS k) USING (k) LIMIT 100 PERCENT                                  | without a cast
             SELECT bitstring_agg(k)::VARCHAR FROM t                                                    | needs its bounds
             SELECT i FROM t ORDER BY MAP {1: to_hours(i)} LIMIT 1                                      | intervals in a MAP
@@ -80,18 +76,6 @@ class SqlLimitsTest {
         List<String> rows = rows(query);
         ExpectedToFail.because(
                 "a result differs from DuckDB 1.5.1", () -> assertThat(rows).containsExactly(released));
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"n || sign(n)", "n || if(n > 0, 5, 6)"})
-    void otherDigitsAfterANumberAreAGap(String published) {
-        String sql = START + """
-                CREATE VIEW numbered AS SELECT next_number('A', i + 1) AS n, k FROM t WHERE i < 3;
-                CREATE TABLE result AS SELECT %s AS no FROM numbered""".formatted(published);
-        Throwable failure = catchThrowable(() -> engine.run(sql, InProcess.OPTIONS));
-        assertThat(Optional.ofNullable(failure).stream())
-                .allMatch(refusal -> refusal.toString().contains("would have a gap"));
-        ExpectedToFail.because("it is published", () -> assertThat(failure).isNotNull());
     }
 
     @Test

@@ -148,7 +148,7 @@ class MeaningTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "CREATE TABLE t AS SELECT 'No. ' || no AS text FROM n",
+                "CREATE TABLE t AS SELECT no::VARCHAR AS text FROM n",
                 "CREATE TABLE t AS SELECT no, label FROM n LEFT JOIN r USING (region) UNION ALL SELECT 0, 'none'",
                 "CREATE TABLE t AS FROM n WHERE held; CREATE TABLE u AS FROM n"
             })
@@ -161,6 +161,7 @@ class MeaningTest {
     @ValueSource(
             strings = {
                 "CREATE TABLE t AS FROM n WHERE held; CREATE TABLE u AS SELECT no FROM n WHERE held IS NOT TRUE",
+                "CREATE TABLE t AS SELECT 'No. ' || no AS text FROM n",
                 "CREATE TABLE t AS SELECT no, label FROM n JOIN r USING (region)",
                 "CREATE TABLE t AS SELECT no FROM n WHERE region < 2 UNION ALL SELECT no FROM n WHERE region >= 2",
                 "CREATE TABLE t AS SELECT if(held, no, NULL) AS held_no, if(held, NULL, no) AS free_no FROM n",

@@ -15,7 +15,7 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.planner.PlanOptions;
 
-/** A number counts as published only where it can be followed to. */
+/** A number counts as published only where the data show it. */
 class ShownNumbersTest {
     private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(50);
 
@@ -39,8 +39,8 @@ class ShownNumbersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"n, n % 2", "'INV-' || n", "concat(entity, '/', n)", "n::INTEGER", "{'no': n}", "[n, 0]"})
-    void someFormsNeedNoCheck(String query) {
+    @ValueSource(strings = {"n, n % 2", "n::INTEGER", "n::VARCHAR"})
+    void thePlainNumberNeedsNoCheck(String query) {
         assertThat(engine.check(pipeline(query), SPREAD).planned().notes().toString())
                 .doesNotContain("may be lost");
     }
@@ -48,7 +48,26 @@ class ShownNumbersTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "'INV-' || n",
+                "concat(entity, '/', n)",
+                "{'no': n}",
+                "[n, 0]",
                 "'INV-' || lpad(n::VARCHAR, 6, '0')",
+                "reverse(reverse('R' || n))",
+                "n * 3 - n - n",
+                "decode(encode('R' || n))",
+                "md5(n::VARCHAR) || '/' || n",
+                "CASE WHEN n > 120 THEN error('too many') ELSE 'R' || n END",
+                "(n + 7)::TINYINT - 7 + 0, if(n = 120, n, NULL)",
+                "if(n % 2 = 0, 'E' || n, NULL), if(n % 2 = 1, 'O' || n, NULL)",
+                "if(n < 100, lpad(n::VARCHAR, 2, '0'), 'X' || n)",
+                "SELECT k, list_transform(list({n: n} ORDER BY n), x -> x.n) FROM v GROUP BY k",
+                "SELECT k, list_transform(list(n ORDER BY n), x -> if(x > 0, 'R' || x, error('none'))) FROM v GROUP BY k",
+                "SELECT k, string_agg(DISTINCT 'R' || n, ',' ORDER BY 'R' || n) FROM v, range(2) GROUP BY k",
+                "SELECT k, array_to_string(list(n ORDER BY n), ',') FROM v, range(2) GROUP BY k",
+                "SELECT 'R' || a.n, b.n > 3, avg(b.n), median(b.n), count(DISTINCT b.n) FROM v a JOIN v b USING (k) GROUP BY ALL",
+                "'R' || n, lag(n) OVER (ORDER BY i), count(n) OVER (), to_days(n::INTEGER), n::VARCHAR::BLOB, (n / 1000)::DECIMAL(3, 3)",
+                "SELECT DISTINCT map([k], [n]), to_days(n::INTEGER) FROM v",
                 "right('000000' || n, 6)",
                 "printf('%s-%06d', 'INV', n)",
                 "upper(format('inv{:05d}', n))",
@@ -56,9 +75,6 @@ class ShownNumbersTest {
                 "substr((1000000 + n)::VARCHAR, 2)",
                 "printf('D' || k || '-%s-%05d', 'INV', n)",
                 "format('D' || k || '-{:05d}', n)",
-                "n * 10 + n % 7",
-                "10 * n + n % 7",
-                "2027000000 + n * 10 + n % 7",
                 "replace(replace('INV-{y}-{n}', '{n}', lpad(n::VARCHAR, 6, '0')), '{y}', '2027')",
                 "printf('INV-%.6d', n)",
                 "printf('%06ld', n)",
@@ -79,60 +95,14 @@ class ShownNumbersTest {
                 "n::VARCHAR || '/' || k",
                 "n || '/' || k || '0'",
                 "n || ('/' || k)",
-                "n || (n % 7)",
-                "lpad(n::VARCHAR, 6, '0') || '0' || k",
-                "(2027000000 + n) || k",
                 "concat(n, entity)",
-                "printf('%d%d', n, n % 7)",
-                "printf('%06d%02d', n, k)",
-                "printf('%06d2027', n)",
                 "printf('%d%s%d', n, '-', 0)",
                 "printf('%d%%0', n)",
-                "printf('D' || k || '%05d07', n)",
-                "lpad(n::VARCHAR, 6, '0') || k",
-                "lpad(n::VARCHAR, 6, '0') || '07'",
-                "printf('%03d5', n)",
-                "('0104' || lpad(n::VARCHAR, 5, '0') || k)::BIGINT",
-                "printf('%04d%05d%d', 104, n, k)::BIGINT",
                 "printf('%06d%*.2f', n, 10, k / 2)",
-                "CASE WHEN n < 10 THEN '00' || n WHEN n < 100 THEN '0' || n ELSE n::VARCHAR END || k",
-                "substr('000000' || n, length(n::VARCHAR) + 1) || k",
-                "printf('%8d%08d', n, k)",
-                "printf('%0*d%d', 3, n, k)",
-                "format('{:0{}d}{}', n, 3, k)",
-                "printf('D' || k || '-%03d%d', n, k)",
                 "printf('D' || k || '-%d%s', n, '/7')",
-                "printf('D' || k || '-%d%d', n, n % 7)",
                 "printf('%06d%s', n, left(uuid()::VARCHAR, 0))",
-                "trim(lpad(n::VARCHAR, 3, '0')) || k",
-                "right('00' || n, 3) || k",
-                "('000' || n)[-3:] || k",
-                "substr((1000 + n)::VARCHAR, 2) || k",
-                "lpad(n::VARCHAR, greatest(3, length(n::VARCHAR))::INTEGER, '0') || k",
-                "repeat('0', 3 - length(n::VARCHAR)) || n || k",
-                "replace('2027-' || printf('%03d', n) || '-' || k, '-', '')",
-                "(printf('%06d', n) || n % 7)::BIGINT",
-                "replace(replace('{n}{y}', '{n}', printf('%03d', n)), '{y}', '2027')",
-                "replace(replace(replace('{n}{z}{k}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
-                "replace(replace(replace('{n}{z}{c}', '{n}', printf('%03d', n)), '{z}', '00'), '{c}', (n % 7)::VARCHAR)",
-                "replace(replace(replace('{n}{k} {k}{z}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
                 "replace(replace('{n}-{z}', '{n}', printf('%03d', n)), '{z}', '00')",
-                "replace(replace('{n}{z}', '{n}', printf('%03d', n)), '{z}', '01')",
-                "replace(replace('{n}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR)",
-                "replace(replace(replace('{n}{x}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR), '{x}', '')",
-                "replace(replace(replace('<{b}>', '{b}', k || ': {n}{c}'), '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR)",
-                "replace(replace('<{n}>', '{n}', n || '{c}'), '{c}', (n % 7)::VARCHAR)",
-                "replace(replace(replace('{n}{x}{c}', '{n}', n::VARCHAR), '{x}', if(k = 0, '', '-')), '{c}', (n % 7)::VARCHAR)",
-                "replace(replace(replace('{n}{x}{z}', '{n}', printf('%03d', n)), '{x}', if(k = 0, '', '7')), '{z}', '00')",
-                "n || (n * 31 + k) % 2",
-                "n || (98 - (k * 1000000 + n) * 100 % 97)",
-                "n || (n // 1000000)",
-                "SELECT no || k FROM (SELECT printf('INV-%03d', n) AS no, k FROM v WHERE k >= 0)",
-                "SELECT no || digit FROM (SELECT '2027' || n AS no, n % 7 AS digit FROM v WHERE k >= 0)",
-                "SELECT array_to_string(list(printf('%03d', n) ORDER BY n), '') FROM v",
-                "SELECT no || k FROM (SELECT lpad(n::VARCHAR, 6, '0') AS no, k FROM v WHERE k >= 0)",
                 "SELECT no || '0' FROM (SELECT n || '/' || k AS no FROM v WHERE k >= 0)",
-                "SELECT string_agg(lpad(n::VARCHAR, 6, '0'), '' ORDER BY n) FROM v",
                 "SELECT string_agg('#' || n, '' ORDER BY n) FROM v",
                 "concat_ws('-', entity, n)",
                 "('2027' || lpad(n::VARCHAR, 6, '0'))::BIGINT",
@@ -142,7 +112,6 @@ class ShownNumbersTest {
                 "replace('2027-' || n, '-', '')",
                 "regexp_replace(n::VARCHAR, '(\\d+)', 'INV-\\1')",
                 "(2020 + k) * 1000000 + n",
-                "n * 100 + 98 - (n * 100) % 97",
                 "n::DOUBLE",
                 "n::UBIGINT",
                 "try(n::INTEGER)",
@@ -175,7 +144,89 @@ class ShownNumbersTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "n * 10 + n % 7",
+                "10 * n + n % 7",
+                "2027000000 + n * 10 + n % 7",
+                "n || (n % 7)",
+                "lpad(n::VARCHAR, 6, '0') || '0' || k",
+                "(2027000000 + n) || k",
+                "printf('%d%d', n, n % 7)",
+                "printf('%06d%02d', n, k)",
+                "printf('%06d2027', n)",
+                "printf('D' || k || '%05d07', n)",
+                "lpad(n::VARCHAR, 6, '0') || k",
+                "lpad(n::VARCHAR, 6, '0') || '07'",
+                "printf('%03d5', n)",
+                "('0104' || lpad(n::VARCHAR, 5, '0') || k)::BIGINT",
+                "printf('%04d%05d%d', 104, n, k)::BIGINT",
+                "CASE WHEN n < 10 THEN '00' || n WHEN n < 100 THEN '0' || n ELSE n::VARCHAR END || k",
+                "substr('000000' || n, length(n::VARCHAR) + 1) || k",
+                "printf('%8d%08d', n, k)",
+                "printf('%0*d%d', 3, n, k)",
+                "format('{:0{}d}{}', n, 3, k)",
+                "printf('D' || k || '-%03d%d', n, k)",
+                "printf('D' || k || '-%d%d', n, n % 7)",
+                "trim(lpad(n::VARCHAR, 3, '0')) || k",
+                "right('00' || n, 3) || k",
+                "('000' || n)[-3:] || k",
+                "substr((1000 + n)::VARCHAR, 2) || k",
+                "lpad(n::VARCHAR, greatest(3, length(n::VARCHAR))::INTEGER, '0') || k",
+                "repeat('0', 3 - length(n::VARCHAR)) || n || k",
+                "replace('2027-' || printf('%03d', n) || '-' || k, '-', '')",
+                "(printf('%06d', n) || n % 7)::BIGINT",
+                "replace(replace('{n}{y}', '{n}', printf('%03d', n)), '{y}', '2027')",
+                "replace(replace(replace('{n}{z}{k}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
+                "replace(replace(replace('{n}{z}{c}', '{n}', printf('%03d', n)), '{z}', '00'), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{k} {k}{z}', '{n}', printf('%03d', n)), '{z}', '00'), '{k}', k::VARCHAR)",
+                "replace(replace('{n}{z}', '{n}', printf('%03d', n)), '{z}', '01')",
+                "replace(replace('{n}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{x}{c}', '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR), '{x}', '')",
+                "replace(replace(replace('<{b}>', '{b}', k || ': {n}{c}'), '{n}', n::VARCHAR), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace('<{n}>', '{n}', n || '{c}'), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{x}{c}', '{n}', n::VARCHAR), '{x}', if(k = 0, '', '-')), '{c}', (n % 7)::VARCHAR)",
+                "replace(replace(replace('{n}{x}{z}', '{n}', printf('%03d', n)), '{x}', if(k = 0, '', '7')), '{z}', '00')",
+                "n || (n * 31 + k) % 2",
+                "n || (98 - (k * 1000000 + n) * 100 % 97)",
+                "n || (n // 1000000)",
+                "SELECT no || k FROM (SELECT printf('INV-%03d', n) AS no, k FROM v WHERE k >= 0)",
+                "SELECT no || digit FROM (SELECT '2027' || n AS no, n % 7 AS digit FROM v WHERE k >= 0)",
+                "SELECT array_to_string(list(printf('%03d', n) ORDER BY n), '') FROM v",
+                "SELECT no || k FROM (SELECT lpad(n::VARCHAR, 6, '0') AS no, k FROM v WHERE k >= 0)",
+                "SELECT string_agg(lpad(n::VARCHAR, 6, '0'), '' ORDER BY n) FROM v",
+                "n * 100 + 98 - (n * 100) % 97"
+            })
+    void digitsAfterTheNumberNeedThePlainNumberToo(String query) {
+        assertThatThrownBy(() -> engine.run(pipeline(query), SPREAD))
+                .hasMessageContaining("publish the plain number too");
+        engine.run(pipeline(query) + "; CREATE TABLE numbers AS SELECT n FROM v", SPREAD);
+    }
+
+    @Test
+    void equalNumbersOfTwoSeriesAreToldApart() {
+        String sql = """
+        CREATE VIEW v AS SELECT next_number('S' || k, row_number() OVER (PARTITION BY k ORDER BY i)) AS n, *
+        FROM 't/*.parquet';
+        CREATE TABLE result AS SELECT %s FROM v""";
+        engine.check(sql.formatted("'R' || n"), SPREAD);
+        String listed = "list_filter(list({no: n, i: i} ORDER BY i), x -> x.i <> %d)";
+        engine.check(sql.formatted(listed.formatted(-1)), SPREAD);
+        assertThatThrownBy(() -> engine.run(sql.formatted(listed.formatted(9)), SPREAD))
+                .hasMessageContaining("would have a gap");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "n % 100",
+                "sign(n)",
+                "n || sign(n)",
+                "n || if(n > 0, 5, 6)",
+                "CASE WHEN n < 10 THEN '0' || n ELSE n::VARCHAR END || 5",
+                "SELECT split_part(no, '/', 1) FROM (SELECT (i + 1) || '/' || n AS no FROM v WHERE k >= 0)",
+                "SELECT list_filter(list(n ORDER BY n), x -> x <> 1) FROM v",
+                "SELECT list_filter(list({no: n, parcels: k, i: i} ORDER BY n), x -> x.i <> 1) FROM v",
+                "SELECT [n] FROM v WHERE n <> 3 UNION ALL SELECT list(n % 7) FROM v",
+                "SELECT n FROM v WHERE n < 120 UNION ALL SELECT count(n) FROM v",
                 "{'no': n % 100, 'last': i + 1}",
                 "n + 1",
                 "n * 2",
@@ -216,6 +267,7 @@ class ShownNumbersTest {
                 "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', uuid()::VARCHAR)",
                 "replace(replace(replace('{no}{a} {b}', '{no}', n::VARCHAR), '{a}', k::VARCHAR), '{b}', (n % 7)::VARCHAR)",
                 "replace(replace('{no}{a}', '{no}', n::VARCHAR), '{a}', random()::VARCHAR)",
+                "replace(replace('{no}{ref}', '{no}', printf('%03d', n)), '{ref}', uuid()::VARCHAR)",
                 "replace(n || '{a}', '{a}', (random() * 9)::INTEGER::VARCHAR)",
                 "replace(replace('{no}{z}', '{no}', lpad(n::VARCHAR, 6, '0')), '{z}', '00')",
                 "replace(replace('{no}{z}', '{z}', '00'), '{no}', lpad(n::VARCHAR, 6, '0'))",
@@ -312,7 +364,6 @@ class ShownNumbersTest {
             strings = {
                 "replace(replace('{no} {ref}', '{no}', n::VARCHAR), '{ref}', uuid()::VARCHAR)",
                 "replace(replace('{no} {ref}', '{ref}', uuid()::VARCHAR), '{no}', n::VARCHAR)",
-                "replace(replace('{no}{ref}', '{no}', printf('%03d', n)), '{ref}', uuid()::VARCHAR)",
                 "replace(replace('{no}{ref}', '{no}', n::VARCHAR), '{ref}', if(k = 0, '/', '-') || uuid())",
                 "replace(replace('{no} {ref}', '{no}', n::VARCHAR), '{ref}', if(random() < 0.5, 'A', 'B') || uuid())"
             })

@@ -1,5 +1,7 @@
 package reckon.planner.rewrite;
 
+import static reckon.planner.rewrite.NumberTags.text;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,23 +10,26 @@ import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
+import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Type;
-import reckon.planner.rewrite.NumberTrail.Path;
+import reckon.plan.WindowCall;
 import reckon.planner.rewrite.NumberTrail.Tagged;
 
 /**
- * Fails a run in which a number that was drawn shows in no output. Where some output has the numbers by a way that
- * loses no row, that is proof. Otherwise a check looks for numbered rows whose tag arrives nowhere.
+ * Fails a run in which a number that was drawn shows in no output. Where some output has the plain numbers by a way
+ * that loses no row, that is proof. Otherwise a check judges the published values, as {@link NumberTags} says, and looks
+ * for numbers that none of them shows.
  */
 final class CheckGaps {
     private final Context context;
     private final Rel.Numbering numbering;
     private final List<Step> steps = new ArrayList<>();
-    private final List<Rel> arrivals = new ArrayList<>();
+    private final List<Rel> plainTags = new ArrayList<>();
+    private final List<Rel> sightings = new ArrayList<>();
     private Rel.@Nullable Read numbered;
     private int line;
 
@@ -59,11 +64,11 @@ final class CheckGaps {
                 steps.add(step.withBody(tagged.rel()));
             } else if (step.role() == Role.CHECK || tagged.paths().isEmpty()) {
                 steps.add(step.withBody(Rels.exactly(tagged.rel(), step.body().columns())));
-            } else if (tagged.paths().stream().anyMatch(Path::complete)) {
+            } else if (tagged.paths().stream().anyMatch(path -> path.complete() && path.hasPlainNumber())) {
                 return pipeline;
             } else {
                 Rel.Read rows = site.share(tagged.rel(), "with numbers");
-                tagged.paths().forEach(path -> arrivals.add(read(rows, List.of(path.tag()))));
+                tagged.paths().forEach(path -> arrive(path, rows));
                 steps.add(step.withBody(Rels.exactly(rows, step.body().columns())));
             }
         }
@@ -79,21 +84,62 @@ final class CheckGaps {
         return context.withSteps(pipeline, steps);
     }
 
+    private void arrive(NumberPath path, Rel.Read output) {
+        if (path.hasPlainNumber()) {
+            plainTags.add(read(output, List.of(path.tag())));
+        } else {
+            path.places()
+                    .forEach(place -> sightings.add(new Rel.Project(
+                            output, List.of(new Assignment(textColumn("sightings"), path.sightingsIn(place))))));
+        }
+    }
+
+    /** The tags of the numbers that were sighted, but for those whose value also stands for another number. */
+    private Rel sightedTags() {
+        Column all = textColumn("sightings");
+        Column one = textColumn("sighting");
+        Column digits = textColumn("digits");
+        Column value = textColumn("value_hash");
+        Column tag = textColumn("number_tag");
+        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), all.ref(), NumberTags.SEPARATOR);
+        Rel each = new Rel.Project(
+                new Rel.Unnest(new Rel.Union(sightings, List.of(all)), List.of(new Assignment(one, parts))),
+                List.of(
+                        new Assignment(value, NumberTags.hashOf(one.ref())),
+                        new Assignment(digits, NumberTags.digitsOf(one.ref())),
+                        new Assignment(tag, NumberTags.tagOf(one.ref()))));
+
+        Column first = textColumn("first_tag");
+        Column last = textColumn("last_tag");
+        Rel byDigits = new Rel.Aggregate(
+                each,
+                List.of(value, digits),
+                List.of(AggregateCall.of(first, "min", tag.ref()), AggregateCall.of(last, "max", tag.ref())));
+        Column clear = context.columns.create("clear", Type.BOOLEAN);
+        Expr showOneNumber = Expr.and(List.of(
+                new Expr.Compare(Expr.Comparison.NOT_EQUAL, digits.ref(), text("")),
+                new Expr.Compare(Expr.Comparison.EQUAL, first.ref(), last.ref())));
+
+        Column allClear = context.columns.create("all_clear", Type.BOOLEAN);
+        Rel byValue = new Rel.Window(
+                Rel.Project.extend(byDigits, List.of(new Assignment(clear, showOneNumber))),
+                List.of(value),
+                List.of(),
+                List.of(),
+                List.of(WindowCall.of(allClear, "bool_and", clear.ref())));
+        return Rel.Project.keep(new Rel.Filter(byValue, allClear.ref()), List.of(first));
+    }
+
     private Rel complaints(Rel.Read rows) {
         Rel drawn = read(rows, List.of(numbering.series(), rows.columns().getLast()));
         Column series = drawn.columns().getFirst();
-        Column arrived = context.columns.create("number_tag", Type.VARCHAR);
-        Rel shown = arrivals.isEmpty()
-                ? new Rel.Values(List.of(arrived), List.of())
-                : new Rel.Union(arrivals, List.of(arrived));
-        Column one = context.columns.copy(arrived);
-        Column tag = context.columns.copy(arrived);
-        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), arrived.ref(), NumberTags.SEPARATOR);
-        Rel each = new Rel.Project(
-                new Rel.Unnest(shown, List.of(new Assignment(one, parts))),
-                List.of(new Assignment(tag, NumberTags.bare(one.ref()))));
+        Column tag = textColumn("number_tag");
+        List<Rel> arrivals = sightings.isEmpty() ? plainTags : Lists.join(plainTags, List.of(sightedTags()));
+        Rel shown =
+                arrivals.isEmpty() ? new Rel.Values(List.of(tag), List.of()) : new Rel.Union(arrivals, List.of(tag));
         Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), tag, false);
-        Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, each, List.of(tags), Expr.Literal.TRUE, null);
+        Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, shown, List.of(tags), Expr.Literal.TRUE, null);
+
         Column count = context.columns.create("lost", Type.BIGINT);
         Expr message = Expr.call(
                 "concat",
@@ -104,7 +150,8 @@ final class CheckGaps {
                 count.ref(),
                 text(
                         " of the rows numbered on line " + line
-                                + " reach no output with their number whole, in a form that can be followed. Filter before numbering, publish the number itself, or pass --allow-gaps"));
+                                + " reach no output with their number whole and no digit after it."
+                                + " Filter before numbering, publish the plain number too, in any table, or pass --allow-gaps"));
         return new Rel.Project(
                 new Rel.Aggregate(lost, List.of(series), List.of(AggregateCall.of(count, "count_star"))),
                 List.of(new Assignment(
@@ -116,7 +163,7 @@ final class CheckGaps {
                 step.step(), origins.stream().map(context.columns::copy).toList(), origins);
     }
 
-    private static Expr text(String text) {
-        return new Expr.Literal(Type.VARCHAR, text);
+    private Column textColumn(String name) {
+        return context.columns.create(name, Type.VARCHAR);
     }
 }

@@ -26,7 +26,7 @@ record IsolateChoices(Context context, Context.Site site) {
 
     private Rel isolate(Rel rel) {
         if (rel instanceof Rel.Project project
-                && project.assignments().stream().anyMatch(each -> hasRandomTemplate(each.value()))) {
+                && project.assignments().stream().anyMatch(each -> mixesChoiceAndColumns(each.value()))) {
             return drawnFirst(project);
         }
         if (Rels.makesChoice(rel)) {
@@ -47,13 +47,11 @@ record IsolateChoices(Context context, Context.Site site) {
         return rel;
     }
 
-    private static boolean hasRandomTemplate(Expr value) {
-        return NumberForms.fillsPlaceholder(value)
-                ? value.makesChoice()
-                : value.operands().stream().anyMatch(IsolateChoices::hasRandomTemplate);
+    private static boolean mixesChoiceAndColumns(Expr value) {
+        return value.makesChoice() && !value.reads().isEmpty() && !value.type().equals(Type.BOOLEAN);
     }
 
-    /** The check for gaps fills a template a second time, so its random values must be columns. */
+    /** The check for gaps may compute a formula a second time, so its random values must be columns. */
     private Rel drawnFirst(Rel.Project project) {
         List<Assignment> draws = new ArrayList<>();
         List<Assignment> assignments =

@@ -3,11 +3,10 @@ package reckon.planner.rewrite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,35 +19,31 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
-import reckon.planner.rewrite.ShownNumbers.Place;
+import reckon.planner.rewrite.NumberPath.Place;
 
-/** Follows the numbers of one call of next_number through later operators, and adds a tag that travels with them. */
+/** Carries the numbers of one call of next_number beside their rows, through all later operators. */
 final class NumberTrail {
-    /**
-     * One way by which numbers arrive.
-     *
-     * @param tag the numbers that the row shows, as in {@link NumberTags}
-     * @param showing the places that each show all of those
-     * @param complete whether no numbered row can have been lost on the way
-     */
-    record Path(Column tag, List<Place> showing, boolean complete) {
-        Path lossy() {
-            return new Path(tag, showing, false);
+    /** An operator with more columns: the tags and shadows of its paths. */
+    record Tagged(Rel rel, List<NumberPath> paths) {
+        /** A path ends where no column is computed from its numbers any more. */
+        Tagged {
+            paths = paths.stream()
+                    .filter(path -> !path.places().isEmpty())
+                    .sorted(Comparator.comparing(path -> !(path.complete() && path.hasPlainNumber())))
+                    .limit(MOST_PATHS)
+                    .toList();
         }
     }
-
-    /** An operator with one more column for each path. */
-    record Tagged(Rel rel, List<Path> paths) {}
 
     /** Joins can double the ways at each step. To forget one can fail a sound run, but cannot hide a gap. */
     private static final int MOST_PATHS = 32;
 
-    private static final Set<String> LISTING = Set.of("list", "array_agg");
+    /** These have room for all numbers of a group. Any other aggregate carries one, so that a total stays small. */
+    private static final Set<String> COLLECTING = Set.of("list", "array_agg", "string_agg", "listagg", "group_concat");
 
     private final int numberingId;
     private final ColumnFactory columns;
-    private final Map<String, List<Path>> pathsOfSteps = new HashMap<>();
-    private final Set<Column> computed = new HashSet<>();
+    private final Map<String, List<NumberPath>> pathsOfSteps = new HashMap<>();
 
     NumberTrail(int numberingId, ColumnFactory columns) {
         this.numberingId = numberingId;
@@ -56,28 +51,24 @@ final class NumberTrail {
     }
 
     /** Later readers of the step continue its paths. */
-    void continueFrom(String step, List<Path> paths) {
+    void continueFrom(String step, List<NumberPath> paths) {
         pathsOfSteps.put(step, paths);
     }
 
     /** @param onNumbering is given the numbered rows, with the tag as the last column, and returns what stands for them */
     Tagged follow(Rel rel, UnaryOperator<Rel> onNumbering) {
         if (rel instanceof Rel.Numbering numbering && numbering.id() == numberingId) {
-            Column tag = columns.create("number_tag", Type.VARCHAR);
-            Rel tagged = onNumbering.apply(
-                    Rel.Project.extend(numbering, List.of(new Assignment(tag, NumberTags.of(numbering)))));
-            return new Tagged(
-                    tagged, List.of(new Path(tag, List.of(new Place(numbering.result(), Route.WHOLE)), true)));
+            return start(numbering, onNumbering);
         }
         if (rel instanceof Rel.Read read) {
-            return read(read);
+            return read(read, pathsOfSteps.getOrDefault(read.step(), List.of()));
         }
         List<Tagged> inputs = new ArrayList<>();
         Rel rebuilt = rel.mapInputs(input -> {
             inputs.add(follow(input, onNumbering));
             return inputs.getLast().rel();
         });
-        List<Path> paths =
+        List<NumberPath> paths =
                 inputs.stream().flatMap(input -> input.paths().stream()).toList();
         if (paths.isEmpty()) {
             return new Tagged(rebuilt, paths);
@@ -97,6 +88,20 @@ final class NumberTrail {
         };
     }
 
+    private Tagged start(Rel.Numbering numbering, UnaryOperator<Rel> onNumbering) {
+        Column tag = newTag();
+        Column next = columns.create("number_shadow", Type.BIGINT);
+        Rel tagged = onNumbering.apply(
+                Rel.Project.extend(numbering, List.of(new Assignment(tag, NumberTags.of(numbering)))));
+        Expr higher = Expr.call(
+                "try",
+                Type.BIGINT,
+                Expr.call("+", Type.BIGINT, numbering.result().ref(), Expr.bigint(1)));
+        return new Tagged(
+                Rel.Project.extend(tagged, List.of(new Assignment(next, higher))),
+                List.of(new NumberPath(tag, List.of(new Place(numbering.result(), next, true)), false, true)));
+    }
+
     /** Opaque SQL may say {@code SELECT *}, so it must not see a tag. */
     private static Tagged untagged(Rel original, Rel rebuilt) {
         Iterator<Rel> inputs = original.inputs().iterator();
@@ -104,55 +109,40 @@ final class NumberTrail {
                 rebuilt.mapInputs(input -> Rels.exactly(input, inputs.next().columns())), List.of());
     }
 
-    private Tagged read(Rel.Read read) {
-        List<Column> names = new ArrayList<>(read.columns());
-        List<Column> origins = new ArrayList<>(read.origins());
-        List<Path> paths = new ArrayList<>();
-        read.assignments().stream()
-                .filter(each -> computed.containsAll(each.value().reads()))
-                .forEach(each -> computed.add(each.column()));
-        for (Path path : through(read.assignments(), pathsOfSteps.getOrDefault(read.step(), List.of()))) {
-            names.add(columns.copy(path.tag()));
-            origins.add(path.tag());
-            paths.add(new Path(names.getLast(), path.showing(), path.complete()));
-        }
-        return new Tagged(new Rel.Read(read.step(), names, origins), paths);
+    private Tagged read(Rel.Read read, List<NumberPath> arriving) {
+        List<Assignment> more = new ArrayList<>();
+        List<NumberPath> paths = through(read.assignments(), arriving, more);
+        return new Tagged(
+                new Rel.Read(
+                        read.step(),
+                        Lists.join(read.columns(), Lists.map(more, Assignment::column)),
+                        Lists.join(
+                                read.origins(),
+                                Lists.map(more, each -> each.value().reads().getFirst()))),
+                paths);
     }
 
-    /** A formula that shows the number only in some rows starts a way of its own. */
-    private Tagged project(Rel.Project project, List<Path> arriving) {
-        List<Assignment> tags = new ArrayList<>();
-        List<Path> paths = new ArrayList<>();
-        for (Path path : fewest(arriving)) {
-            Map<Shown, List<Place>> byTags = new LinkedHashMap<>();
-            for (Assignment assignment : project.assignments()) {
-                if (numbersOf(path).isMadeFromThem(assignment.value())) {
-                    computed.add(assignment.column());
-                }
-                for (Shown shown : numbersOf(path).in(assignment.value())) {
-                    byTags.computeIfAbsent(shown.at(Route.WHOLE), _ -> new ArrayList<>())
-                            .add(new Place(assignment.column(), shown.route()));
-                }
+    private Tagged project(Rel.Project project, List<NumberPath> arriving) {
+        List<Assignment> all = new ArrayList<>(project.assignments());
+        List<NumberPath> paths = through(project.assignments(), arriving, all);
+        return new Tagged(new Rel.Project(project.input(), all), paths);
+    }
+
+    /** @param more takes the assignments of tags and shadows */
+    private List<NumberPath> through(List<Assignment> assignments, List<NumberPath> arriving, List<Assignment> more) {
+        Shadows shadows = new Shadows(arriving, columns);
+        List<NumberPath> paths = new ArrayList<>();
+        for (NumberPath path : arriving) {
+            List<Place> places = shadows.places(path, assignments, more::add);
+            if (!places.isEmpty()) {
+                paths.add(path.at(assign(more, path.tag().ref()), places));
             }
-            byTags.forEach((shown, showing) ->
-                    paths.add(new Path(assign(tags, shown.tags()), showing, shown.always() && path.complete())));
         }
-        return new Tagged(new Rel.Project(project.input(), Lists.join(project.assignments(), tags)), paths);
+        return paths;
     }
 
-    private ShownNumbers numbersOf(Path path) {
-        return new ShownNumbers(path.tag(), path.showing(), computed);
-    }
-
-    private static List<Path> fewest(List<Path> paths) {
-        return paths.stream()
-                .sorted(Comparator.comparing(path -> !path.complete()))
-                .limit(MOST_PATHS)
-                .toList();
-    }
-
-    private static Tagged join(Rel.Join join, List<Path> left, List<Path> right) {
-        List<Path> paths = switch (join.kind()) {
+    private static Tagged join(Rel.Join join, List<NumberPath> left, List<NumberPath> right) {
+        List<NumberPath> paths = switch (join.kind()) {
             case FULL -> Lists.join(left, right);
             case LEFT, SINGLE -> Lists.join(left, lossy(right));
             case INNER -> lossy(Lists.join(left, right));
@@ -162,175 +152,135 @@ final class NumberTrail {
         return new Tagged(join, paths);
     }
 
-    /** A list shows all of a group's numbers. A key, or a call such as max, shows at most one, and the others count as lost. */
-    private Tagged aggregate(Rel.Aggregate aggregate, List<Path> arriving) {
+    /** A key stands for one of its group's numbers. A call's values are judged before it, and its result afterwards. */
+    private Tagged aggregate(Rel.Aggregate aggregate, List<NumberPath> arriving) {
+        Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> before = new ArrayList<>();
         List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
-        List<Assignment> after = new ArrayList<>();
-        List<Path> paths = new ArrayList<>();
-        for (Path path : fewest(arriving)) {
-            List<Place> keys =
-                    Lists.filter(path.showing(), place -> aggregate.keys().contains(place.column()));
+        List<NumberPath> paths = new ArrayList<>();
+        for (NumberPath path : arriving) {
+            List<Place> keys = Lists.map(
+                    Lists.filter(path.places(), place -> aggregate.keys().contains(place.column())),
+                    key -> shadows.place(
+                            key.column(),
+                            key.plain(),
+                            shadow -> calls.add(
+                                    AggregateCall.of(shadow, "min", key.shadow().ref()))));
             if (!keys.isEmpty()) {
-                calls.add(AggregateCall.of(
-                        columns.copy(path.tag()), "min", path.tag().ref()));
-                paths.add(new Path(calls.getLast().result(), keys, false));
+                calls.add(AggregateCall.of(newTag(), "min", path.tag().ref()));
+                paths.add(path.at(calls.getLast().result(), keys).lossy());
             }
             for (AggregateCall call : aggregate.calls()) {
-                for (Shown given : given(call, path)) {
-                    Expr value = call.arguments().getFirst();
-                    boolean lists = LISTING.contains(call.function());
-                    Column tag = columns.copy(path.tag());
-                    if (lists
-                            || ShownNumbers.joins(
-                                    call.function(), call.arguments().getLast())) {
-                        Shown shown = lists ? given.listed(value) : joined(call, given);
-                        List<Expr> arguments =
-                                List.of(assign(before, shown.tags()).ref(), NumberTags.SEPARATOR);
-                        calls.add(new AggregateCall(tag, "string_agg", arguments, false, call.filter(), List.of()));
-                        boolean always = shown.always() && call.filter().equals(Expr.Literal.TRUE);
-                        paths.add(new Path(tag, at(call, shown.route()), always && path.complete()));
-                    } else if (picks(call, given)) {
-                        Column tags = assign(before, NumberTags.stamped(given.tags(), value, given.route()));
-                        calls.add(new AggregateCall(tag, "min", List.of(tags.ref()), false, call.filter(), List.of()));
-                        Expr found = NumberTags.foundIn(call.result().ref(), given.route(), tag.ref());
-                        paths.add(new Path(assign(after, found), at(call, given.route()), false));
-                    }
-                }
+                given(call, path).ifPresent(value -> {
+                    boolean collects = COLLECTING.contains(call.function());
+                    Place result =
+                            shadows.place(call.result(), collects, shadow -> calls.add(shadows.of(call, shadow)));
+                    Expr sightings = assign(before, path.sightingsIn(value)).ref();
+                    List<Expr> arguments = collects ? List.of(sightings, NumberTags.SEPARATOR) : List.of(sightings);
+                    calls.add(new AggregateCall(
+                            newTag(), collects ? "string_agg" : "min", arguments, false, call.filter(), List.of()));
+                    paths.add(new NumberPath(calls.getLast().result(), List.of(result), true, false));
+                });
             }
         }
-        Rel groups = new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls);
-        return new Tagged(Rel.Project.extend(groups, after), paths);
+        return new Tagged(
+                new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls), paths);
     }
 
-    /** Without a separator, a text like its own follows each text. */
-    private static Shown joined(AggregateCall call, Shown given) {
-        Expr text = new Expr.Cast(call.arguments().getFirst(), Type.VARCHAR, false);
-        Shown whole = given.at(Route.WHOLE);
-        return Spelling.isEmpty(call.arguments().getLast())
-                ? whole.narrowed(NumberTags.endedIn(text, text, whole.tags()))
-                : whole;
+    /** A window's result can show the number of its own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
+    private Tagged window(Rel.Window window, List<NumberPath> arriving) {
+        Shadows shadows = new Shadows(arriving, columns);
+        List<WindowCall> calls = new ArrayList<>(window.calls());
+        List<NumberPath> paths = Lists.map(
+                arriving,
+                path -> path.alsoAt(Lists.map(
+                        Lists.filter(
+                                window.calls(), each -> given(each.call(), path).isPresent()),
+                        each -> shadows.place(
+                                each.result(),
+                                false,
+                                shadow -> calls.add(new WindowCall(
+                                        shadows.of(each.call(), shadow), each.frame(), each.ignoreNulls()))))));
+        return new Tagged(new Rel.Window(window.input(), window.keys(), window.orderBy(), window.ties(), calls), paths);
     }
 
-    /** A window's result shows a number in the number's own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
-    private Tagged window(Rel.Window window, List<Path> arriving) {
-        List<Assignment> after = new ArrayList<>();
-        List<Path> paths = new ArrayList<>(arriving);
-        for (Path path : fewest(arriving)) {
-            for (AggregateCall call : Lists.map(window.calls(), WindowCall::call)) {
-                for (Shown given : given(call, path)) {
-                    boolean lists = LISTING.contains(call.function());
-                    if (lists || picks(call, given)) {
-                        Route route = lists ? given.route().under(Route.ELEMENT) : given.route();
-                        Expr tags = given.listed(call.arguments().getFirst()).tags();
-                        Expr found = NumberTags.foundIn(call.result().ref(), route, tags);
-                        paths.add(new Path(assign(after, found), at(call, route), false));
-                    }
-                }
-            }
-        }
-        return new Tagged(Rel.Project.extend(window, after), paths);
+    private static Optional<Place> given(AggregateCall call, NumberPath path) {
+        return call.arguments().stream().findFirst().flatMap(path::placeOf);
     }
 
-    /** An empty list drops its row, but no element is lost. */
-    private Tagged unnest(Rel.Unnest unnest, List<Path> arriving) {
+    /** A shadow is cut to its list's length, or it could add rows. */
+    private Tagged unnest(Rel.Unnest unnest, List<NumberPath> arriving) {
+        Shadows shadows = new Shadows(arriving, columns);
         List<Assignment> lists = new ArrayList<>(unnest.lists());
-        List<Path> paths = new ArrayList<>(lossy(arriving));
-        for (Path path : fewest(arriving)) {
+        List<NumberPath> paths = new ArrayList<>();
+        for (NumberPath path : lossy(arriving)) {
+            List<Place> elements = new ArrayList<>();
             for (Assignment list : unnest.lists()) {
-                for (Shown shown : numbersOf(path).in(list.value())) {
-                    if (shown.route().startsWith(Route.ELEMENT) && !list.value().makesChoice()) {
-                        Column tag = columns.copy(path.tag());
-                        lists.add(
-                                new Assignment(tag, NumberTags.ofElements(list.value(), shown.route(), shown.tags())));
-                        Place element = new Place(list.column(), shown.route().rest());
-                        paths.add(new Path(tag, List.of(element), shown.always() && path.complete()));
-                    }
-                }
+                Expr length = Expr.call("len", Type.BIGINT, list.value());
+                elements.addAll(shadows.places(
+                        path,
+                        List.of(list),
+                        shadow -> lists.add(new Assignment(
+                                shadow.column(),
+                                Expr.call("list_resize", list.value().type(), shadow.value(), length)))));
             }
+            paths.add(path.alsoAt(elements));
         }
         return new Tagged(new Rel.Unnest(unnest.input(), lists), paths);
     }
 
-    private List<Shown> given(AggregateCall call, Path path) {
-        return call.arguments().isEmpty()
-                ? List.of()
-                : numbersOf(path).in(call.arguments().getFirst());
+    /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
+    private Tagged union(Rel.Union union, List<Rel> originals, List<Tagged> branches) {
+        Shadows shadows = new Shadows(List.of(), columns);
+        List<Column> added = new ArrayList<>();
+        List<NumberPath> paths = new ArrayList<>();
+        List<Map<Column, Expr>> byBranch = new ArrayList<>();
+        for (int i = 0; i < branches.size(); i++) {
+            Map<Column, Expr> values = new HashMap<>();
+            for (NumberPath path : branches.get(i).paths()) {
+                List<Place> places = new ArrayList<>();
+                for (Assignment each : Rels.assignments(union, originals.get(i))) {
+                    path.placeOf(each.value()).ifPresent(own -> {
+                        places.add(shadows.place(each.column(), own.plain(), added::add));
+                        values.put(places.getLast().shadow(), own.shadow().ref());
+                    });
+                }
+                NumberPath shared = paths.stream()
+                        .filter(other -> !values.containsKey(other.tag()) && other.equals(path.at(other.tag(), places)))
+                        .findFirst()
+                        .orElseGet(() -> path.at(newTag(), places));
+                if (!paths.contains(shared)) {
+                    paths.add(shared);
+                    added.add(shared.tag());
+                }
+                values.put(shared.tag(), path.tag().ref());
+            }
+            byBranch.add(values);
+        }
+        List<Rel> padded = IntStream.range(0, branches.size())
+                .mapToObj(i -> padded(branches.get(i).rel(), originals.get(i).columns(), added, byBranch.get(i)))
+                .toList();
+        return new Tagged(new Rel.Union(padded, Lists.join(union.columns(), added)), paths);
     }
 
-    /** With a count, as in {@code max(n, 3)}, the result is a list instead. */
-    private static boolean picks(AggregateCall call, Shown given) {
-        Type result = call.result().type();
-        return ShownNumbers.PICKING.matcher(call.function()).matches()
-                && (result.equals(call.arguments().getFirst().type())
-                        || (given.route().isWhole() && result.isExact()));
+    private Rel padded(Rel branch, List<Column> own, List<Column> added, Map<Column, Expr> values) {
+        List<Assignment> more = Lists.map(
+                added,
+                column -> new Assignment(
+                        columns.copy(column), values.getOrDefault(column, new Expr.Literal(column.type(), null))));
+        return new Rel.Project(branch, Lists.join(Lists.map(own, Assignment::keep), more));
     }
 
-    private static List<Place> at(AggregateCall call, Route route) {
-        return List.of(new Place(call.result(), route));
-    }
-
-    private Column assign(List<Assignment> assignments, Expr tags) {
-        assignments.add(new Assignment(columns.create("number_tag", Type.VARCHAR), tags));
+    private Column assign(List<Assignment> assignments, Expr tag) {
+        assignments.add(new Assignment(newTag(), tag));
         return assignments.getLast().column();
     }
 
-    /** Ways of different branches that end in the same columns become one, or a chain of unions would double them. */
-    private Tagged union(Rel.Union union, List<Rel> originals, List<Tagged> branches) {
-        List<List<Path>> arriving = IntStream.range(0, branches.size())
-                .mapToObj(i -> fewest(through(
-                        Rels.assignments(union, originals.get(i)),
-                        branches.get(i).paths())))
-                .toList();
-        List<Path> paths = new ArrayList<>();
-        List<Map<Integer, Column>> tagsByBranch = new ArrayList<>();
-        for (List<Path> ofBranch : arriving) {
-            Map<Integer, Column> tags = new HashMap<>();
-            for (Path path : ofBranch) {
-                int place = IntStream.range(0, paths.size())
-                        .filter(i -> !tags.containsKey(i)
-                                && paths.get(i).showing().equals(path.showing())
-                                && paths.get(i).complete() == path.complete())
-                        .findFirst()
-                        .orElse(paths.size());
-                if (place == paths.size()) {
-                    paths.add(new Path(columns.copy(path.tag()), path.showing(), path.complete()));
-                }
-                tags.put(place, path.tag());
-            }
-            tagsByBranch.add(tags);
-        }
-        List<Rel> padded = new ArrayList<>();
-        for (int i = 0; i < branches.size(); i++) {
-            List<Assignment> assignments =
-                    new ArrayList<>(Lists.map(originals.get(i).columns(), Assignment::keep));
-            for (int place = 0; place < paths.size(); place++) {
-                Column tag = tagsByBranch.get(i).get(place);
-                assignments.add(
-                        tag == null
-                                ? new Assignment(columns.copy(paths.get(place).tag()), NumberTags.NONE)
-                                : Assignment.keep(tag));
-            }
-            padded.add(new Rel.Project(branches.get(i).rel(), assignments));
-        }
-        return new Tagged(new Rel.Union(padded, Lists.join(union.columns(), Lists.map(paths, Path::tag))), paths);
+    private Column newTag() {
+        return columns.create("number_tag", Type.VARCHAR);
     }
 
-    /** Through renames. A path ends where no column shows its number any more. */
-    private List<Path> through(List<Assignment> assignments, List<Path> paths) {
-        return paths.stream()
-                .map(path -> new Path(
-                        path.tag(),
-                        assignments.stream()
-                                .flatMap(assignment -> numbersOf(path).in(assignment.value()).stream()
-                                        .map(shown -> new Place(assignment.column(), shown.route())))
-                                .toList(),
-                        path.complete()))
-                .filter(path -> !path.showing().isEmpty())
-                .toList();
-    }
-
-    private static List<Path> lossy(List<Path> paths) {
-        return paths.stream().map(Path::lossy).toList();
+    private static List<NumberPath> lossy(List<NumberPath> paths) {
+        return Lists.map(paths, NumberPath::lossy);
     }
 }
