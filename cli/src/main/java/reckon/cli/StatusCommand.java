@@ -103,9 +103,13 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static String afterlife(JsonNode run) {
+        List<String> notes = new ArrayList<>();
         if (run.path("retired").asBoolean(false)) {
-            return "retired";
+            notes.add("retired");
+        } else if (run.has("replaced_by")) {
+            notes.add("replaced by " + run.path("replaced_by").asString());
         }
-        return run.has("replaced_by") ? "replaced by " + run.path("replaced_by").asString() : "";
+        run.path("unprotected").forEach(index -> notes.add("unprotected by " + index.asString()));
+        return String.join(", ", notes);
     }
 }

@@ -24,7 +24,7 @@ final class Admissions {
             return attach(admit, earlier.get());
         }
         Optional<Refused> refused =
-                unlessReplaceable(admit.key(), admit.profile()).or(() -> unlessFirstBill(admit.profile()));
+                unlessReplaceable(admit.key(), admit.profile()).or(() -> unlessFirstBill(admit));
         if (refused.isPresent()) {
             return refused.get();
         }
@@ -87,11 +87,12 @@ final class Admissions {
         return Replacements.unlessReplaceable(key, profile, book.published());
     }
 
-    /** A replacement that is under way may release what stands against the run, which is then judged at its turn. */
-    private Optional<Refused> unlessFirstBill(RunProfile profile) {
-        return book.undecided().stream().anyMatch(open -> open.profile().replaces() != null)
-                ? Optional.empty()
-                : IndexRules.beforeStart(book, profile);
+    /** It is left to the run's turn if a replacement under way may release keys, or a new plan may claim other ones. */
+    private Optional<Refused> unlessFirstBill(Command.Admit admit) {
+        boolean mayChange =
+                book.undecided().stream().anyMatch(open -> open.profile().replaces() != null)
+                        || !admit.seen().equals(book.published().seenBy(admit.profile()));
+        return mayChange ? Optional.empty() : IndexRules.beforeStart(book, admit.profile());
     }
 
     /** What the ledger can tell of a repeated key. Whether its files have the same content is for the leader to check. */

@@ -56,9 +56,8 @@ final class IndexRules {
         List<Claims> claims = profile.use().claims();
         return Stream.of(
                         claims.stream().map(this::otherColumns),
-                        book.published().find(profile.replaces()).stream()
-                                .map(run -> undeclared(run, "is to be replaced")),
-                        sharing.reversed().stream().map(run -> undeclared(run, "drew from " + seriesOf(run, series))),
+                        book.published().find(profile.replaces()).stream().map(this::released),
+                        sharing.reversed().stream().map(run -> undeclared(run, series)),
                         claims.stream().map(own -> unadopted(own.index(), sharing, series)),
                         sharing.reversed().stream().limit(1).map(run -> unguarded(run, series)),
                         claims.stream().map(this::violation))
@@ -76,19 +75,34 @@ final class IndexRules {
                                 .formatted(own.index(), KeyColumn.describe(fixed), KeyColumn.describe(own.columns())));
     }
 
-    private Optional<String> undeclared(Run run, String relation) {
+    /** Pipelines that may share a series may not therefore take each other's place. */
+    private Optional<String> released(Run replaced) {
+        List<String> lacking = profile.use().waivers().again()
+                ? indexes.undeclared(profile, replaced)
+                : Lists.filter(
+                        indexes.declaredBy(replaced.key()),
+                        index -> !profile.use().declared().contains(index));
+        return lacking.stream().findFirst().map(index -> """
+                Run '%s' has the unique index %s, which this pipeline does not declare, so replacing it would release its keys. \
+                Check --replaces, or add, for the table of what it bills:
+                    %s
+                If that index is given up, record the exception with `reckon index adopt FILE --skip`, and give --again.""".formatted(replaced.key(), index, statementOf(index)));
+    }
+
+    private String statementOf(String index) {
+        return "CREATE UNIQUE INDEX %s ON your_table (%s);"
+                .formatted(index, String.join(", ", Lists.map(indexes.columnsOf(index), KeyColumn::name)));
+    }
+
+    private Optional<String> undeclared(Run run, Collection<String> series) {
         String exception = profile.use().claims().isEmpty()
                 ? "If this pipeline bills something else, declare an index of its own, and"
                 : "If this pipeline bills something else,";
-        return indexes.undeclared(profile, run).stream().findFirst().map(index -> """
-                Run '%s' %s and has the unique index %s, which this pipeline does not declare. Add, for the table of what it bills:
-                    CREATE UNIQUE INDEX %3$s ON your_table (%s);
-                %s record the exception with `reckon index adopt FILE --skip`.""".formatted(
-                        run.key(),
-                        relation,
-                        index,
-                        String.join(", ", Lists.map(indexes.columnsOf(index), KeyColumn::name)),
-                        exception));
+        return indexes.undeclared(profile, run).stream().findFirst().map(index ->
+                """
+                Run '%s' drew from %s and has the unique index %s, which this pipeline does not declare. Add, for the table of what it bills:
+                    %s
+                %s record the exception with `reckon index adopt FILE --skip`.""".formatted(run.key(), seriesOf(run, series), index, statementOf(index), exception));
     }
 
     private Optional<String> unadopted(String index, List<Run> sharing, Collection<String> series) {

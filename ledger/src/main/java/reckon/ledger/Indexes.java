@@ -92,12 +92,12 @@ public final class Indexes {
                 .toList();
     }
 
-    /** The indexes in which an operator has left the run without claims. */
+    /** The indexes in which an operator has left the run without claims, while it stands. */
     public List<String> skippedBy(Run run) {
         return Lists.filter(
                 names(),
                 index -> entryOf(index, run.key())
-                        .filter(entry -> entry.origin == Origin.SKIPPED)
+                        .filter(entry -> entry.origin == Origin.SKIPPED && runs.stands(run))
                         .isPresent());
     }
 

@@ -28,17 +28,16 @@ final class Turns {
     /** A turn takes no entry of its own: it comes with the entry that admits the run or ends the one before it. */
     void startWhatMayRun() {
         for (Run run : book.undecided()) {
-            if (run.state() == State.QUEUED && obstacleOf(run).isEmpty()) {
-                Execution execution = book.execution(run.id()).orElseThrow();
-                Optional<Reply.Refused> refused = IndexRules.beforeStart(book, run.profile());
-                if (refused.isPresent()) {
-                    book.turnAway(run, refused.get().message(), "");
-                } else if (isCurrent(run, execution)) {
-                    book.begin(run.id(), 0, book.series());
-                    book.put(run.in(State.RUNNING, run.result()));
-                }
+            if (run.state() == State.QUEUED && obstacleOf(run).isEmpty() && isCurrent(run)) {
+                IndexRules.beforeStart(book, run.profile())
+                        .ifPresentOrElse(refused -> book.turnAway(run, refused.message(), ""), () -> start(run));
             }
         }
+    }
+
+    private void start(Run run) {
+        book.begin(run.id(), 0, book.series());
+        book.put(run.in(State.RUNNING, run.result()));
     }
 
     /** Empty if the run's turn has come. It is then queued only if it must be planned again. */
@@ -78,7 +77,10 @@ final class Turns {
         return runs;
     }
 
-    private boolean isCurrent(Run run, Execution execution) {
-        return execution.seen().equals(book.published().seenBy(run.profile()));
+    private boolean isCurrent(Run run) {
+        return book.execution(run.id())
+                .orElseThrow()
+                .seen()
+                .equals(book.published().seenBy(run.profile()));
     }
 }

@@ -33,6 +33,7 @@ public record RunStatus(
         @Nullable String replacedBy,
         boolean retired,
         boolean refused,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unprotected,
         @JsonUnwrapped Figures figures) {
     @JsonIgnore
     public boolean isLate() {

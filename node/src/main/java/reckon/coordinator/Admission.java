@@ -364,6 +364,9 @@ final class Admission {
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         RunProfile profile = repeats.profileOf(submission);
+        if (published.find(submission.key()).isEmpty()) {
+            laps.time("adoption", () -> publisher.amend(new Adoption(request, profile).fromVariables(published)));
+        }
         return new Prepared(laps.time("encoding", () -> submission.command(billing, profile, published)), repeats);
     }
 

@@ -329,10 +329,13 @@ final class Publisher implements AutoCloseable {
 
     /** Blocks until the logbook and the ledger have these amendments to the indexes. */
     void amend(List<Amendment> amendments) {
+        if (amendments.isEmpty()) {
+            return;
+        }
         withinTerm(() -> {
             do {
                 verify();
-            } while (!amendments.isEmpty() && !custody.amend(amendments));
+            } while (!custody.amend(amendments));
         });
     }
 

@@ -1,6 +1,7 @@
 package reckon.coordinator;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -78,6 +79,7 @@ record RunViews(
                         .orElse(null),
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
+                services.majority().read(view -> view.published().indexes().skippedBy(run)),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
 
@@ -153,6 +155,7 @@ record RunViews(
                 null,
                 false,
                 false,
+                List.of(),
                 RunStatus.Figures.NONE);
     }
 

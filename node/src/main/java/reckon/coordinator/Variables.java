@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -31,14 +32,20 @@ record Variables(SortedMap<String, String> read) {
         return periods;
     }
 
-    /** An earlier run's variables, as far as their hashes confirm a recorded period, or a value that is still in use. */
-    SortedMap<String, String> recoveredFrom(Night earlier) {
+    /**
+     * An earlier run's variables, as far as their hashes confirm a recorded period, or a value that is still in use.
+     *
+     * @param inAnySpelling whether a recorded day will do, however it was written
+     */
+    SortedMap<String, String> recoveredFrom(Night earlier, boolean inAnySpelling) {
         SortedMap<String, String> known = new TreeMap<>();
         earlier.variables().forEach((name, hash) -> {
             String period = earlier.values().getOrDefault(name, "");
             Stream.of(period, period.replace("-", ""), read.getOrDefault(name, ""))
                     .filter(text -> hashOf(text).equals(hash))
                     .findFirst()
+                    .or(() ->
+                            Optional.of(period).filter(PERIOD.asMatchPredicate().and(_ -> inAnySpelling)))
                     .ifPresent(text -> known.put(name, text));
         });
         return known;

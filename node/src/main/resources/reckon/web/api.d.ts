@@ -11,6 +11,7 @@ export interface Run {
   deadline?: string;
   expected_finish?: string;
   replaced_by?: string;
+  unprotected?: string[];
   retired: boolean;
   seconds: number;
   rounds: number;

@@ -14,7 +14,13 @@ export function outlook(run) {
 }
 
 /** Why a published run is no longer under published/. @param {Run} run */
-export const afterlife = (run) => (run.retired ? "Retired" : run.replaced_by ? `Replaced by ${run.replaced_by}` : "");
+export const afterlife = (run) =>
+  [
+    run.retired ? "Retired" : run.replaced_by && `Replaced by ${run.replaced_by}`,
+    run.unprotected && `Unprotected by ${run.unprotected.join(", ")}`,
+  ]
+    .filter(Boolean)
+    .join(". ");
 
 /** @type {(status: Status, shown: (text: string) => boolean) => HTMLElement | string} */
 function refusals(status, shown) {

@@ -361,7 +361,8 @@ class AdmissionTest {
     }
 
     private Map<String, String> run(String key, String sql, Instant deadline) {
-        Map<String, String> request = new TreeMap<>(Map.of("key", key, "sql", sql, "input", folder.toString()));
+        Map<String, String> request =
+                new TreeMap<>(Map.of("key", key, "sql", sql, "input", folder.toString(), "again", "true"));
         if (deadline != null) {
             request.put("deadline", deadline.toString());
         }

@@ -23,7 +23,8 @@ class VariablesTest {
     })
     void aVariableIsRecoveredOnlyIfItsHashConfirmsIt(String text, String recorded, String recovered) {
         Night earlier = new Night("UTC", "", "", of(text).hashes(), of(recorded).read(), "");
-        assertThat(of("north").recoveredFrom(earlier).get("v")).isEqualTo(recovered);
+        assertThat(of("north").recoveredFrom(earlier, false).get("v")).isEqualTo(recovered);
+        assertThat(of("north").recoveredFrom(earlier, true).containsKey("v")).isEqualTo(!text.equals("south"));
     }
 
     @Test

@@ -1,13 +1,17 @@
 package reckon.sql;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import reckon.plan.Pipeline;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.index.UniqueIndex;
 
 /** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
 public final class Binder {
@@ -31,17 +35,46 @@ public final class Binder {
             BindSettings settings,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
-        return PlanningThread.call(() -> bindHere(fileName, sql, settings, foresee, sources));
+        return PlanningThread.call(() -> bindHere(fileName, () -> Script.parse(sql), settings, foresee, sources));
+    }
+
+    /**
+     * Binds one index with constant keys again, for other variables. Empty if it reads none, one that is not set, or one
+     * that gives no key.
+     */
+    public static Optional<UniqueIndex> indexOfVariables(String sql, String index, BindSettings settings) {
+        List<Definition> needed = new ArrayList<>();
+        for (Definition definition : Script.parse(sql).reversed()) {
+            if (definition.kind() == Definition.Kind.INDEX
+                    ? definition.key().equals(index)
+                    : Definition.mentionedIn(needed).contains(definition.key())) {
+                needed.addFirst(definition);
+            }
+        }
+        try {
+            Pipeline part = PlanningThread.call(() -> bindHere(index, () -> needed, settings, _ -> {}, _ -> {
+                throw new Refusal("it reads a file");
+            }));
+            return part.indexes().stream()
+                    .findFirst()
+                    .filter(found -> found.constantKeys() != null
+                            && Definition.mentionedIn(needed).contains("getvariable"));
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.USAGE && e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private static Pipeline bindHere(
             String fileName,
-            String sql,
+            Supplier<List<Definition>> script,
             BindSettings settings,
             Consumer<List<SourceSpec>> foresee,
             Function<SourceSpec, Source> sources) {
         try {
-            List<Definition> written = Script.parse(sql);
+            List<Definition> written = script.get();
             List<Definition> definitions = ClaimedKeys.expand(written, settings.histories());
             return Session.withEmptyDatabase(
                     settings.timeZone(),

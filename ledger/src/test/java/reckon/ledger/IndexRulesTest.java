@@ -1,0 +1,250 @@
+package reckon.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import reckon.ledger.Run.State;
+import reckon.plan.Lists;
+import reckon.plan.Receipt;
+import reckon.plan.RunProfile;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.Type;
+import reckon.plan.WarehouseMark;
+import reckon.plan.index.Amendment;
+import reckon.plan.index.Claims;
+import reckon.plan.index.IndexHistory;
+import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.IndexUse;
+import reckon.plan.index.KeyColumn;
+
+class IndexRulesTest {
+    private static final Waivers AGAIN = new Waivers(false, true);
+    private static final Claims IDS = new Claims("ids", List.of(new KeyColumn("id", Type.BIGINT)), null, null, 0);
+
+    private Scripted ledger = new Scripted("id");
+    private int entries;
+
+    @Test
+    void aDayIsRefusedAtAdmissionAndOnlyAllowDuplicatesWaivesItOnce() {
+        bill("monday", declares(day("1")));
+        refuse(profile(null, AGAIN, day("1")), "(1) by 'monday'");
+        bill("twice", profile(null, new Waivers(true, false), day("1")));
+        refuse(declares(day("1")), "'monday' and 'twice'");
+        bill("fix", profile("twice", Waivers.NONE, day("1")));
+    }
+
+    @Test
+    void aQueuedDayIsJudgedAtItsTurnWithoutANewPlan() {
+        List.of("dies", "monday", "twin").forEach(key -> admit(key, declares(day("1"))));
+        admit("tuesday", declares(day("2")));
+        ledger.apply(new Command.Cancel("dies"));
+        publish("monday");
+        assertThat(ledger.run("twin").result().refused()).isTrue();
+        assertThat(ledger.run("twin").result().error()).contains("by 'monday'");
+        publish("tuesday");
+        assertThat(ledger.run("tuesday").rounds()).isEqualTo(1);
+    }
+
+    @Test
+    void withoutAnIndexASecondRunNeedsAgainAndNoRunOfTheSeriesMayDeclareOne() {
+        bill("first", declares());
+        refuse(declares(), "'first'", "CREATE UNIQUE INDEX", "--again");
+        bill("fix", profile("first", Waivers.NONE));
+        bill("second", profile(null, AGAIN));
+        amend(List.of(new Amendment.Adopted("second", day("2"))));
+        refuse(profile(null, AGAIN), "'second'", "CREATE UNIQUE INDEX days ON your_table (day);");
+    }
+
+    @Test
+    void aComputedSeriesIsJudgedAtTheCommitAndUsesNoNumbers() {
+        bill("first", declares(day("1")));
+        admit("second", profile(null, new IndexUse(List.of(), List.of(), List.of(), true, AGAIN)));
+        ledger.assertRefused(commit("second"), "does not declare");
+        assertThat(ledger.run("second").result().refused()).isTrue();
+        assertThat(ledger.view().series()).isEqualTo(Map.of("INV", 1L));
+    }
+
+    @Test
+    void aMisspeltNameAdoptsNothingAndOtherColumnsAreRefused() {
+        bill("monday", declares(day("1")));
+        RunProfile misspelt = declares(constant("dais", "day", "1"));
+        assertThat(indexes().adoptable(misspelt, "dais")).isEmpty();
+        refuse(misspelt, "unique index days");
+        refuse(declares(constant("days", "night", "2")), "(day VARCHAR)", "(night VARCHAR)");
+        assertThat(indexes().adoptable(declares(day("2"), IDS), "ids")).containsExactly(ledger.run("monday"));
+    }
+
+    @Test
+    void skippingOldRunsDoesNotLetTheirPipelineGoOn() {
+        bill("old", declares());
+        refuse(declares(day("1")), "'old'", "reckon index adopt");
+        amend(indexes().skipsFor(declares(day("1"))));
+        bill("monday", declares(day("1")));
+        assertThat(indexes().skippedBy(ledger.run("old"))).containsExactly("days");
+        refuse(profile(null, AGAIN), "does not declare");
+    }
+
+    @Test
+    void oneExceptionLetsTwoPipelinesShareASeriesForGoodButNotReplaceEachOther() {
+        bill("monday", declares(day("1")));
+        refuse(declares(IDS), "--skip");
+        amend(indexes().skipsFor(declares(IDS)));
+        bill("january", declares(IDS));
+        bill("tuesday", declares(day("2")));
+        bill("february", declares(IDS));
+        refuse(declares(day("2")), "by 'tuesday'");
+        refuse(profile("tuesday", Waivers.NONE, IDS), "unique index days");
+        refuse(profile(null, AGAIN), "does not declare");
+    }
+
+    @Test
+    void aReplacementDeclaresItsPredecessorsIndexesAndTakesNoOtherRunsKeys() {
+        bill("monday", declares(day("1")));
+        refuse(profile("monday", AGAIN), "unique index days");
+        bill("tuesday", declares(day("2")));
+        refuse(profile("monday", AGAIN, day("2")), "by 'tuesday'");
+        refuse(profile("monday", Waivers.NONE, day("3")), "shares no key", "--again");
+    }
+
+    @Test
+    void aReleasedKeyIsFreeOnlyOnceTheReplacementIsVisible() {
+        bill("monday", declares(day("1")));
+        admit("void", profile("monday", AGAIN, day("2")));
+        admit("early", declares(day("1")));
+        ledger.apply(commit("void"));
+        assertThat(ledger.run("early").state()).isEqualTo(State.QUEUED);
+        ledger.apply(new Command.MarkVoid(ledger.run("void").id(), new WarehouseMark("w", 1, 1)));
+        assertThat(ledger.run("early").result().error()).contains("by 'monday'");
+
+        admit("fix", profile("monday", AGAIN, day("2")));
+        admit("late", declares(day("1")));
+        publish("fix");
+        publish("late");
+    }
+
+    @Test
+    void aRunWithoutNumbersWaitsForItsIndexAndStartsOnlyWithAPlanThatSawTheClaims() {
+        admit("first", declares(IDS));
+        ledger.admit("second", declares(IDS));
+        ledger.apply(commit("first"));
+        assertThat(ledger.view().obstacleOf(ledger.run("second")))
+                .contains("run 'first', with which it shares an index");
+        ledger.apply(new Command.MarkPublished(ledger.run("first").id(), null));
+        assertThat(ledger.run("second").state()).isEqualTo(State.QUEUED);
+        ledger.replan("second");
+        assertThat(ledger.run("second").state()).isEqualTo(State.RUNNING);
+    }
+
+    @Test
+    void theCommitRefusesARunWhoseWorkersComparedWithOtherClaims() {
+        bill("old", declares());
+        amend(indexes().skipsFor(declares(IDS)));
+        admit("tonight", declares(IDS));
+        amend(List.of(new Amendment.Adopted("old", IDS.writtenAs(filesOf("old")))));
+        ledger.assertRefused(commit("tonight"), "while it ran");
+    }
+
+    @Test
+    void laterRunsCountFromTheFirstOfAReplacedLine() {
+        bill("sunday", declares(IDS));
+        bill("monday", declares(IDS));
+        bill("tuesday", declares(IDS));
+        bill("fix", profile("monday", Waivers.NONE, IDS));
+        IndexHistory history = indexes().history("ids", "next", "fix");
+        assertThat(history.standing()).extracting(IndexHistory.Held::run).containsExactly("sunday", "tuesday");
+        assertThat(history.replaced().claims()).isEqualTo(IDS.writtenAs(filesOf("fix")));
+        assertThat(history.later()).containsExactly("tuesday");
+    }
+
+    @Test
+    void claimsOutliveRetirementAndTheLedgerUntilTheyAreForgotten() {
+        bill("monday", declares(day("1")));
+        ledger.apply(new Command.Retire("monday", true));
+        refuse(declares(day("1")), "by 'monday'");
+
+        List<Receipt> retired = Lists.map(ledger.receipts, Receipt::retired);
+        ledger = new Scripted("new");
+        ledger.apply(new Command.CatchUp(retired));
+        refuse(declares(day("1")), "by 'monday'");
+
+        amend(List.of(new Amendment.Forgotten("monday", "days")));
+        refuse(profile(null, AGAIN), "does not declare");
+        bill("again", declares(day("1")));
+    }
+
+    @Test
+    void amendmentsCountInTheLogbooksOrderHoweverTheyAreLearnt() {
+        bill("old", declares());
+        var adopted = new Amendment.Batch(1, 9, List.of(new Amendment.Adopted("old", day("1"))));
+        var forgotten = new Amendment.Batch(2, 3, List.of(new Amendment.Forgotten("old", "days")));
+        ledger.apply(new Command.Amend(List.of(forgotten, adopted, adopted), null));
+        assertThat(ledger.view().amendments()).containsExactly(adopted, forgotten);
+        bill("again", declares(day("1")));
+    }
+
+    private static Claims day(String day) {
+        return constant("days", "day", day);
+    }
+
+    private static Claims constant(String index, String column, String key) {
+        return new Claims(index, List.of(new KeyColumn(column, Type.VARCHAR)), List.of(List.of(key)), null, 1);
+    }
+
+    private static RunProfile declares(Claims... claims) {
+        return profile(null, Waivers.NONE, claims);
+    }
+
+    private static RunProfile profile(String replaces, Waivers waivers, Claims... claims) {
+        return profile(replaces, new IndexUse(List.of(claims), List.of(), List.of("INV"), false, waivers));
+    }
+
+    private static RunProfile profile(String replaces, IndexUse use) {
+        return new RunProfile(true, List.of("invoices"), List.of(), replaces, null, use);
+    }
+
+    private static List<OutputFile> filesOf(String key) {
+        return List.of(new OutputFile(Claims.tableOf("ids"), "/staged/" + key, 3, 100));
+    }
+
+    private Indexes indexes() {
+        return ledger.view().published().indexes();
+    }
+
+    private void amend(List<Amendment> amendments) {
+        ledger.apply(new Command.Amend(List.of(new Amendment.Batch(1, ++entries, amendments)), null));
+    }
+
+    private void refuse(RunProfile profile, String... words) {
+        ledger.assertRefused(ledger.admission("refused", "", true, profile), words);
+    }
+
+    private void admit(String key, RunProfile profile) {
+        assertThat(ledger.apply(ledger.admission(key, key, true, profile))).isInstanceOf(Reply.Admitted.class);
+    }
+
+    private Command commit(String key) {
+        String id = ledger.run(key).id();
+        return new Command.Publish(
+                id,
+                1,
+                0,
+                ledger.view().execution(id).orElseThrow().series(),
+                new TreeMap<>(Map.of("INV", 1L)),
+                filesOf(key),
+                "{}");
+    }
+
+    private void publish(String key) {
+        assertThat(ledger.apply(commit(key))).isInstanceOf(Reply.Changed.class);
+        ledger.receipts.add(ledger.view().unpublished().getLast().receipt());
+        ledger.apply(new Command.MarkPublished(ledger.run(key).id(), null));
+    }
+
+    private void bill(String key, RunProfile profile) {
+        admit(key, profile);
+        publish(key);
+    }
+}
