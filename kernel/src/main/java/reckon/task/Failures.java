@@ -1,5 +1,6 @@
 package reckon.task;
 
+import reckon.plan.index.Violation;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import reckon.plan.ReckonException;
@@ -9,9 +10,16 @@ import reckon.plan.ReckonException.Kind;
 final class Failures {
     private Failures() {}
 
+    /** As it was given to {@code error}. */
+    private static String textOf(ReckonException raised) {
+        return raised.getMessage().replaceFirst("^Invalid Input Error: ", "");
+    }
+
     static ReckonException explain(Throwable failure, String step) {
         String place = "In " + step + ": ";
         return switch (failure) {
+            case ReckonException raised when Violation.isReportedBy(textOf(raised)) ->
+                new ReckonException(raised.kind(), textOf(raised), raised);
             case ReckonException known -> new ReckonException(known.kind(), place + known.getMessage(), known);
             case UncheckedIOException io ->
                 explain(ReckonException.of("use a task's file", Objects.requireNonNull(io.getCause())), step);

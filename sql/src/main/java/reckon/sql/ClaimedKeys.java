@@ -152,6 +152,10 @@ final class ClaimedKeys {
         return each(columns, ClaimedKeys::key);
     }
 
+    static String anyNull(List<?> columns) {
+        return keys(columns).replace(",", " IS NULL OR") + " IS NULL";
+    }
+
     static String each(List<?> items, IntFunction<String> write) {
         return IntStream.range(0, items.size()).mapToObj(write).collect(Collectors.joining(", "));
     }

@@ -52,7 +52,7 @@ record IndexStatement(Definition index, List<KeyColumn> columns, IndexHistory hi
     }
 
     /** Equal values of the remaining types have equal texts and equal bytes in Parquet. No table has a collation. */
-    private static KeyColumn asKey(Column column) {
+    static KeyColumn asKey(Column column) {
         String advice = switch (column.type().kind()) {
             case FLOAT, DOUBLE -> "cast it to an integer or a DECIMAL";
             case LIST, ARRAY, STRUCT, MAP -> "make a column of each part";
@@ -107,7 +107,7 @@ record IndexStatement(Definition index, List<KeyColumn> columns, IndexHistory hi
     private String findings(String own, String keys) {
         List<Type> types = ClaimedKeys.typesOf(columns, history);
         String former = ClaimedKeys.rows(Stream.ofNullable(history.replaced()).toList(), types);
-        String anyNull = keys.replace(",", " IS NULL OR") + " IS NULL";
+        String anyNull = ClaimedKeys.anyNull(columns);
         List<String> parts = new ArrayList<>();
         parts.add(
                 "SELECT CASE WHEN %s THEN 0 ELSE 1 END AS kind, %s, n, 0 AS one, 0 AS other FROM %s WHERE n > 1 OR %1$s"

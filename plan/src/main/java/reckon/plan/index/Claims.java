@@ -3,7 +3,6 @@ package reckon.plan.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,18 +31,9 @@ public record Claims(
     /** Where the folders are, in a warehouse that is a folder and in the paths of published sources. */
     public static final String ROOT = ".reckon/claims/";
 
-    private static final String FILES = "/*.parquet";
-
     /** The path by which a published source reads the files. */
     public String glob() {
-        return ROOT + folder + FILES;
-    }
-
-    /** Empty unless the path is a {@link #glob}. */
-    public static Optional<String> folderIn(String glob) {
-        return Optional.of(glob)
-                .filter(path -> path.startsWith(ROOT) && path.endsWith(FILES) && path.contains("="))
-                .map(path -> path.substring(ROOT.length(), path.length() - FILES.length()));
+        return ROOT + folder + "/*.parquet";
     }
 
     /** The hidden table to which workers write an index's keys. */

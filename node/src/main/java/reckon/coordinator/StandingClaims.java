@@ -1,0 +1,60 @@
+package reckon.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import reckon.input.PublishedFile;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.index.Claims;
+import reckon.plan.index.IndexHistory;
+import reckon.plan.index.IndexHistory.Held;
+import reckon.warehouse.ClaimFiles;
+
+/** Adds the files of claims to what one request sees of earlier runs. It reads them as published sources. */
+public final class StandingClaims {
+    private static final int PARALLEL_READS = 16;
+
+    private final PublishedView published;
+    private final Map<String, Held> byGlob = new ConcurrentHashMap<>();
+
+    public StandingClaims(PublishedView published) {
+        this.published = published;
+    }
+
+    public IndexHistory history(String index) {
+        IndexHistory history = published.history(index);
+        Stream.concat(history.standing().stream(), Stream.ofNullable(history.replaced()))
+                .filter(held -> held.claims().folder() != null)
+                .forEach(held -> byGlob.put(held.claims().glob(), held));
+        return history;
+    }
+
+    public List<PublishedFile> filesOf(SourceSpec spec) {
+        return byGlob.keySet().containsAll(spec.globs())
+                ? spec.globs().stream()
+                        .map(glob -> Objects.requireNonNull(byGlob.get(glob)))
+                        .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::filesOf))
+                        .flatMap(List::stream)
+                        .toList()
+                : published.filesOf(spec);
+    }
+
+    private List<PublishedFile> filesOf(Held held) {
+        ClaimFiles store = published.warehouse().claims();
+        String folder = Objects.requireNonNull(held.claims().folder());
+        List<OutputFile> files = store.filesIn(folder)
+                .filter(listed -> listed.stream().mapToLong(OutputFile::rows).sum() == held.claims().count())
+                .orElseThrow(() -> PublishedFile.lostClaims(
+                        held.run(), folder, "the list of files in " + store.locationOf(folder) + " is missing or damaged"));
+        return Lists.map(
+                files,
+                file -> new PublishedFile(
+                        held.run(), Claims.ROOT + folder + file.location().substring(file.location().lastIndexOf('/')), file));
+    }
+}
