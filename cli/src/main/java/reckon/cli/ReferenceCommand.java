@@ -1,5 +1,6 @@
 package reckon.cli;
 
+import reckon.plan.index.IndexHistory.Waivers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,9 +47,12 @@ final class ReferenceCommand implements Callable<Integer> {
     @Nullable
     String warehouse;
 
-    @Option(names = "--replaces", paramLabel = "KEY", description = "Leave that run out of published/, as run does.")
+    @Option(names = "--replaces", paramLabel = "KEY", description = "Leave that run out of published/ and the indexes, as run does.")
     @Nullable
     String replaces;
+
+    @Option(names = "--allow-duplicates", description = "As for run.")
+    boolean allowDuplicates;
 
     @Option(names = "--keep-views", description = "Compute each view once instead of at each use.")
     boolean keepViews;
@@ -81,7 +85,7 @@ final class ReferenceCommand implements Callable<Integer> {
         Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, replaces));
         List<String> tables;
         try (ReferenceInput input =
-                new ReferenceInput(Path.of(pipeline.input), published(), view, out, pipeline.timeZone, this::plan)) {
+                new ReferenceInput(Path.of(pipeline.input), published(), view, new Waivers(allowDuplicates, true), out, pipeline.timeZone, this::plan)) {
             input.check(
                     pipeline.file.toString(),
                     sql,

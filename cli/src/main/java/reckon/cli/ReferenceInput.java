@@ -1,5 +1,8 @@
 package reckon.cli;
 
+import reckon.coordinator.StandingClaims;
+import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.Histories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +55,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final String root;
     private final String warehouse;
     private final boolean hasHistory;
+    private final Histories histories;
     private final String timeZone;
     private final Catalog catalog;
     private final Path copies;
@@ -67,6 +71,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
             Path input,
             String warehouse,
             Optional<PublishedView> history,
+            Waivers waivers,
             Path out,
             String timeZone,
             Supplier<StagePlan> plan)
@@ -77,7 +82,9 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         this.timeZone = timeZone;
         this.plan = plan;
         catalog = Catalog.shared(site, root, warehouse);
-        history.ifPresent(runs -> catalog.show(runs::filesOf));
+        Optional<StandingClaims> claims = history.map(StandingClaims::new);
+        claims.ifPresent(found -> catalog.show(found::filesOf));
+        histories = claims.map(found -> new Histories(found::history, waivers)).orElse(Histories.NONE);
         copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
     }
 
@@ -89,7 +96,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         try {
 
             pipeline = Binder.bind(
-                    file, sql, new BindSettings(variables, Instant.now(), timeZone), delivery::foresee, catalog::pin);
+                    file, sql, new BindSettings(variables, Instant.now(), timeZone, histories), delivery::foresee, catalog::pin);
         } catch (ReckonException unbound) {
             delivery.requireListedFiles();
             return;
@@ -101,6 +108,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     @Override
     public boolean reads(SourceSpec spec) {
         return hasHistory || !spec.published();
+    }
+
+    @Override
+    public Histories histories() {
+        return histories;
     }
 
     private String rootOf(Source source) {

@@ -10,17 +10,10 @@ import reckon.plan.ReckonException.Kind;
 final class Failures {
     private Failures() {}
 
-    /** As it was given to {@code error}. */
-    private static String textOf(ReckonException raised) {
-        return raised.getMessage().replaceFirst("^Invalid Input Error: ", "");
-    }
-
     static ReckonException explain(Throwable failure, String step) {
         String place = "In " + step + ": ";
         return switch (failure) {
-            case ReckonException raised when Violation.isReportedBy(textOf(raised)) ->
-                new ReckonException(raised.kind(), textOf(raised), raised);
-            case ReckonException known -> new ReckonException(known.kind(), place + known.getMessage(), known);
+            case ReckonException known -> new ReckonException(known.kind(), Violation.raisedIn(known.getMessage()).orElse(place + known.getMessage()), known);
             case UncheckedIOException io ->
                 explain(ReckonException.of("use a task's file", Objects.requireNonNull(io.getCause())), step);
             case OutOfMemoryError error ->

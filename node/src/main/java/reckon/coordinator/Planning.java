@@ -1,5 +1,7 @@
 package reckon.coordinator;
 
+import reckon.plan.index.Claims;
+import reckon.plan.index.Histories;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -63,8 +65,11 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                 EarlySamples samples = new EarlySamples(request.sql(), catalog::sample)) {
             PlanOptions options = RequestedOptions.of(request, cluster);
             Delivery delivery = new Delivery(input, request.expect());
-            catalog.show(published::filesOf);
-            Pipeline pipeline = laps.time("binding", () -> bind(request, now, catalog, samples, delivery, laps));
+            StandingClaims claims = new StandingClaims(published);
+            catalog.show(claims::filesOf);
+            BindSettings settings = new BindSettings(
+                    request.variables(), now, request.timeZone(), new Histories(claims::history, request.waivers()));
+            Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, samples, delivery, laps));
             laps.note(catalog.account());
             published.checkSpelling(pipeline);
             delivery.requireAsListed(pipeline.sources());
@@ -78,14 +83,14 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
     }
 
     private static Pipeline bind(
-            PipelineRequest request, Instant now, Catalog catalog, EarlySamples samples, Delivery delivery, Laps laps) {
+            PipelineRequest request, BindSettings settings, Catalog catalog, EarlySamples samples, Delivery delivery, Laps laps) {
         try {
             return Binder.bind(
                     request.file(),
                     RejectTable.addTo(
                             request.sql(),
                             Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS)),
-                    new BindSettings(request.variables(), now, request.timeZone()),
+                    settings,
                     specs -> laps.time("surveys", () -> {
                         delivery.foresee(specs);
                         catalog.foresee(specs);
@@ -127,6 +132,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
         return sources.stream()
                 .filter(source -> source.spec().published())
                 .flatMap(source -> source.spec().globs().stream())
+                .filter(glob -> !glob.startsWith(Claims.ROOT))
                 .distinct()
                 .sorted()
                 .toList();

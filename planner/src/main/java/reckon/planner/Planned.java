@@ -1,5 +1,6 @@
 package reckon.planner;
 
+import reckon.plan.index.UniqueIndex;
 import java.util.List;
 import reckon.plan.StagePlan;
 import reckon.planner.rewrite.Rewritten;
@@ -21,7 +22,7 @@ public record Planned(
         long shuffledBytes,
         List<EdgePrices.Price> prices,
         List<Operator> operators,
-        List<Rewritten.Note> notes) {
+        List<Rewritten.Note> notes, List<UniqueIndex> indexes) {
     /**
      * One operator of the rewritten pipeline.
      *

@@ -1,5 +1,7 @@
 package reckon.sql;
 
+import reckon.plan.index.Violation;
+import reckon.plan.index.Histories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,6 +44,8 @@ public record ReferenceRun(
 
         /** SQL for a table with the source's rows, from files under the input, the warehouse or the output. */
         String tableOf(SourceSpec spec);
+
+        Histories histories();
     }
 
     /** In UTC, on all cores, with each view computed once. */
@@ -97,7 +101,8 @@ public record ReferenceRun(
                 Session empty = new Session(
                         Databases.open(new Databases.Settings(1, 0, null, timeZone, folders, DISABLED_OPTIMIZERS)))) {
             StrictCasts.register(empty.connection());
-            List<Definition> definitions = Script.parse(sql);
+            Histories histories = reader == null ? Histories.NONE : reader.histories();
+            List<Definition> definitions = ClaimedKeys.expand(Script.parse(sql), histories);
             definitions.forEach(definition -> Restrictions.checkText(definition.body(), variables));
             kind = ReckonException.Kind.DATA;
             Set<String> mentioned = Definition.mentionedIn(definitions);
@@ -116,13 +121,19 @@ public record ReferenceRun(
             for (Definition definition : definitions) {
                 line = definition.line();
                 StrictCasts.during(session, () -> {
-                    statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+                    if (definition.kind() == Definition.Kind.INDEX) {
+statements.checkIndex(definition, histories);
+} else {
+statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+}
                     return definition;
                 });
             }
             return write(session, out);
         } catch (Refusal refusal) {
-            throw new ReckonException(kind, refusal.in(fileName, line).getMessage());
+            throw Violation.raisedIn(String.valueOf(refusal.getMessage()))
+                    .map(violation -> new ReckonException(ReckonException.Kind.USAGE, violation))
+                    .orElse(new ReckonException(kind, refusal.in(fileName, line).getMessage()));
         }
     }
 

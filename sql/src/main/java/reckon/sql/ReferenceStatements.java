@@ -26,13 +26,6 @@ record ReferenceStatements(
         Function<SourceSpec, String> reads) {
     /** @param once whether a view is computed once, as a table */
     void execute(Definition definition, boolean once) {
-        if (definition.kind() == Definition.Kind.INDEX) {
-            ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(definition));
-            IndexStatement.of(definition, table.columns(), Histories.NONE)
-                    .check()
-                    .forEach(check -> execute(check, true));
-            return;
-        }
         if (definition.kind() == Definition.Kind.CHECK) {
             Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
             if (plan.map(findings::areRowsOf).orElse(true)) {
@@ -44,6 +37,12 @@ record ReferenceStatements(
             }
         }
         executeAsWritten(definition, once);
+    }
+
+    /** Even constant keys are compared in SQL, and none are stored. */
+    void checkIndex(Definition index, Histories histories) {
+        ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(index));
+        IndexStatement.of(index, table.columns(), histories).check().forEach(check -> execute(check, true));
     }
 
     private String overEmpty(Definition definition) {

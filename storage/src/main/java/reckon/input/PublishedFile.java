@@ -1,5 +1,6 @@
 package reckon.input;
 
+import reckon.plan.index.Claims;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
@@ -85,7 +86,21 @@ public record PublishedFile(String key, String path, OutputFile written) {
         return found;
     }
 
+    /** @param folder as in {@link Claims}, which starts with the name of the index */
+    public static ReckonException lostClaims(String key, String folder, String cause) {
+        String index = folder.substring(0, folder.indexOf('/'));
+        return new ReckonException(
+                DATA,
+                ("The claims of run '%1$s' in the unique index %2$s cannot be read: %3$s. Restore them from a backup, or"
+                                + " build them again with `reckon index adopt --run %1$s`. `reckon index forget %2$s --run %1$s`"
+                                + " goes on without them, so that its rows could be billed again.")
+                        .formatted(key, index, cause));
+    }
+
     ReckonException damaged(String how) {
+        if (path.startsWith(Claims.ROOT)) {
+            return lostClaims(key, path.substring(Claims.ROOT.length()), written.location() + " " + how);
+        }
         return new ReckonException(
                 DATA, "The file %s of run '%s' %s. %s".formatted(written.location(), key, how, waysOn(key)));
     }

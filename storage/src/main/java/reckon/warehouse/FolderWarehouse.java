@@ -65,10 +65,13 @@ final class FolderWarehouse implements Warehouse {
     }
 
     @Override
-    public void publish(Publication publication) {
-        Receipt receipt = publication.receipt();
+    public void publish(Publication committed) {
+        Receipt receipt = committed.receipt();
         Path target = layout.run(receipt.key());
         try {
+            Path staged = layout.staging(receipt.runId());
+            Publication publication = claims().takeFrom(
+                    committed, Lists.map(committed.files(), file -> file.at(sourceOf(staged, file).toString())));
             Optional<Manifest> found = read(target, false);
             if (found.isEmpty()
                     || (isPartial(target, receipt)
@@ -268,6 +271,11 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public Records records() {
         return new FolderRecords(layout, disk, drafts);
+    }
+
+    @Override
+    public ClaimFiles claims() {
+        return new ClaimFiles(records(), new FolderClaims(layout, disk));
     }
 
     @Override

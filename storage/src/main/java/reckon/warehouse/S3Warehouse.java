@@ -45,7 +45,8 @@ final class S3Warehouse implements Warehouse {
     }
 
     @Override
-    public void publish(Publication publication) {
+    public void publish(Publication committed) {
+        Publication publication = claims().takeFrom(committed, layout.here(committed.files()));
         Receipt receipt = publication.receipt();
         S3Address address = layout.manifest(receipt.key());
         Manifest own = new Manifest(receipt, layout.here(publication.files()));
@@ -104,6 +105,11 @@ final class S3Warehouse implements Warehouse {
     @Override
     public Records records() {
         return new S3Records(store, layout.records());
+    }
+
+    @Override
+    public ClaimFiles claims() {
+        return new ClaimFiles(records(), new S3Claims(store, layout.records()));
     }
 
     @Override

@@ -76,6 +76,8 @@ public interface Warehouse {
 
     Records records();
 
+    ClaimFiles claims();
+
     /** Where a key's run is or will be. It does no I/O. */
     String locationOf(String key);
 

@@ -1,5 +1,6 @@
 package reckon.plan.index;
 
+import java.util.Optional;
 import java.util.List;
 
 /** The ways in which a run's keys can break an index, in the order in which they are looked for. */
@@ -21,6 +22,11 @@ public enum Violation {
     /** Whether a run's error is one of these, which is the submitter's mistake. */
     public static boolean isReportedBy(String error) {
         return error.startsWith(PREFIX);
+    }
+
+    /** The violation that a check has reported through DuckDB's {@code error}, if it is one. */
+    public static Optional<String> raisedIn(String failure) {
+        return Optional.of(failure.replaceFirst("^Invalid Input Error: ", "")).filter(Violation::isReportedBy);
     }
 
     /**

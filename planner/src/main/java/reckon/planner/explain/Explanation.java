@@ -1,5 +1,7 @@
 package reckon.planner.explain;
 
+import reckon.plan.index.KeyColumn;
+import reckon.plan.index.UniqueIndex;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +44,7 @@ public record Explanation(
         List<List<String>> agreements,
         List<OperatorLine> operators,
         List<Rewritten.Note> rewrites,
+        List<IndexLine> indexes,
         @Nullable Explanation naive) {
     /**
      * @param strongestClass that of the operator which needs the most from other workers
@@ -86,6 +89,10 @@ public record Explanation(
             int tasks,
             String how) {}
 
+    /** @param constantKeys null if workers compute them */
+    public record IndexLine(
+            String name, String columns, @JsonProperty("constant_keys") @Nullable List<List<String>> constantKeys) {}
+
     /** Plans the pipeline twice, to show the naive plan beside the chosen one. */
     public static Explanation of(Pipeline pipeline, Statistics statistics, PlanOptions options) {
         Planned chosen = Planner.plan(pipeline, statistics, options);
@@ -116,7 +123,7 @@ public record Explanation(
                                 .toList())
                         .toList(),
                 planned.operators().stream().map(Explanation::line).toList(),
-                planned.notes(),
+                planned.notes(), Lists.map(planned.indexes(), Explanation::line),
                 naive);
     }
 
@@ -175,6 +182,10 @@ public record Explanation(
                 edge.mode().name().toLowerCase(Locale.ROOT),
                 price.reason(),
                 new Prices(price.streamSeconds(), price.keepSeconds(), price.durableSeconds()));
+    }
+
+    private static IndexLine line(UniqueIndex index) {
+        return new IndexLine(index.name(), KeyColumn.describe(index.columns()), index.constantKeys());
     }
 
     private static OperatorLine line(Planned.Operator operator) {

@@ -23,6 +23,7 @@ final class ExplanationText {
 
     String write() {
         totals();
+        indexes();
         rewrites("Rewrites", true);
         rewrites("Left as written", false);
         operators();
@@ -41,6 +42,17 @@ final class ExplanationText {
         rows.add(row("shuffled", plan -> bytes(plan.shuffledBytes())));
         rows.add(row("time", plan -> seconds(plan.seconds())));
         section("Plan (rows, bytes and times are estimates)", rows);
+    }
+
+    private void indexes() {
+        section("Unique indexes", Lists.map(chosen.indexes(), index -> List.of(
+                index.name(),
+                index.columns(),
+                index.constantKeys() == null
+                        ? "workers write its keys, and join them with those of the standing runs"
+                        : "claims " + index.constantKeys().stream()
+                                .map(key -> "(" + String.join(", ", key) + ")")
+                                .collect(Collectors.joining(", ")))));
     }
 
     private void rewrites(String title, boolean applied) {

@@ -51,7 +51,7 @@ public final class StagePlanner {
                 timeline.shuffledBytes(),
                 prices,
                 operators,
-                rewritten.notes());
+                rewritten.notes(), written.indexes());
     }
 
     private static List<StagePlan.Table> tables(Pipeline pipeline) {
