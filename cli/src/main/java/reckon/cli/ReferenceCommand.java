@@ -1,6 +1,5 @@
 package reckon.cli;
 
-import reckon.plan.index.IndexHistory.Waivers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import reckon.coordinator.PublishedView;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.s3.S3Address;
 import reckon.sql.ReferenceRun;
 import reckon.sql.RejectTable;
@@ -47,7 +47,10 @@ final class ReferenceCommand implements Callable<Integer> {
     @Nullable
     String warehouse;
 
-    @Option(names = "--replaces", paramLabel = "KEY", description = "Leave that run out of published/ and the indexes, as run does.")
+    @Option(
+            names = "--replaces",
+            paramLabel = "KEY",
+            description = "Leave that run out of published/ and the indexes, as run does.")
     @Nullable
     String replaces;
 
@@ -84,8 +87,14 @@ final class ReferenceCommand implements Callable<Integer> {
         String sql = RejectTable.addTo(pipeline.sql(), maxRejects);
         Optional<PublishedView> view = history.map(opened -> PublishedView.of(opened, replaces));
         List<String> tables;
-        try (ReferenceInput input =
-                new ReferenceInput(Path.of(pipeline.input), published(), view, new Waivers(allowDuplicates, true), out, pipeline.timeZone, this::plan)) {
+        try (ReferenceInput input = new ReferenceInput(
+                Path.of(pipeline.input),
+                published(),
+                view,
+                new Waivers(allowDuplicates, true),
+                out,
+                pipeline.timeZone,
+                this::plan)) {
             input.check(
                     pipeline.file.toString(),
                     sql,

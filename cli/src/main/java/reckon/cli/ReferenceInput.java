@@ -1,8 +1,5 @@
 package reckon.cli;
 
-import reckon.coordinator.StandingClaims;
-import reckon.plan.index.IndexHistory.Waivers;
-import reckon.plan.index.Histories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.coordinator.PublishedView;
+import reckon.coordinator.StandingClaims;
 import reckon.input.Catalog;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
@@ -36,6 +34,8 @@ import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.StagePlan;
+import reckon.plan.index.Histories;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.night.Spellings;
 import reckon.planner.rewrite.ReadFields;
 import reckon.s3.S3Address;
@@ -96,7 +96,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         try {
 
             pipeline = Binder.bind(
-                    file, sql, new BindSettings(variables, Instant.now(), timeZone, histories), delivery::foresee, catalog::pin);
+                    file,
+                    sql,
+                    new BindSettings(variables, Instant.now(), timeZone, histories),
+                    delivery::foresee,
+                    catalog::pin);
         } catch (ReckonException unbound) {
             delivery.requireListedFiles();
             return;

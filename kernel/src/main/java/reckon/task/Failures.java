@@ -1,10 +1,10 @@
 package reckon.task;
 
-import reckon.plan.index.Violation;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import reckon.plan.ReckonException;
 import reckon.plan.ReckonException.Kind;
+import reckon.plan.index.Violation;
 
 /** Gives whatever ended an attempt a kind, and says where it happened. */
 final class Failures {
@@ -13,7 +13,9 @@ final class Failures {
     static ReckonException explain(Throwable failure, String step) {
         String place = "In " + step + ": ";
         return switch (failure) {
-            case ReckonException known -> new ReckonException(known.kind(), Violation.raisedIn(known.getMessage()).orElse(place + known.getMessage()), known);
+            case ReckonException known ->
+                new ReckonException(
+                        known.kind(), Violation.raisedIn(known.getMessage()).orElse(place + known.getMessage()), known);
             case UncheckedIOException io ->
                 explain(ReckonException.of("use a task's file", Objects.requireNonNull(io.getCause())), step);
             case OutOfMemoryError error ->

@@ -15,7 +15,11 @@ public final class IndexRequests {
      * @param run the only run to adopt. Without {@code from} and {@code skip}, the pipeline has that run's old input.
      */
     public record Adopt(
-            PipelineRequest pipeline, @Nullable String index, @Nullable String run, @Nullable String from, boolean skip) {
+            PipelineRequest pipeline,
+            @Nullable String index,
+            @Nullable String run,
+            @Nullable String from,
+            boolean skip) {
         public Adopt {
             require(pipeline != null, "the request needs a `pipeline`");
             require(from == null || !skip, "give either --from or --skip");
@@ -30,7 +34,10 @@ public final class IndexRequests {
         public Forget {
             runs = Objects.requireNonNullElse(runs, List.of());
             require(
-                    Stream.of(!runs.isEmpty(), before != null, all).filter(given -> given).count() == 1,
+                    Stream.of(!runs.isEmpty(), before != null, all)
+                                    .filter(given -> given)
+                                    .count()
+                            == 1,
                     "give one of --run, --before and --all");
         }
     }

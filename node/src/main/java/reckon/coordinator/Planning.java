@@ -1,7 +1,5 @@
 package reckon.coordinator;
 
-import reckon.plan.index.Claims;
-import reckon.plan.index.Histories;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +14,8 @@ import reckon.input.InputSite;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
+import reckon.plan.index.Claims;
+import reckon.plan.index.Histories;
 import reckon.plan.night.InputRecord;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
@@ -83,7 +83,12 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
     }
 
     private static Pipeline bind(
-            PipelineRequest request, BindSettings settings, Catalog catalog, EarlySamples samples, Delivery delivery, Laps laps) {
+            PipelineRequest request,
+            BindSettings settings,
+            Catalog catalog,
+            EarlySamples samples,
+            Delivery delivery,
+            Laps laps) {
         try {
             return Binder.bind(
                     request.file(),

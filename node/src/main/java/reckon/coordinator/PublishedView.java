@@ -68,6 +68,10 @@ public final class PublishedView {
         return runs.indexes().history(index, key, replaces);
     }
 
+    Warehouse warehouse() {
+        return warehouse;
+    }
+
     /** A file that two paths match is there twice, and is read once. */
     public List<PublishedFile> filesOf(SourceSpec spec) {
         List<PublishedPath> paths =

@@ -8,7 +8,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import reckon.input.PublishedFile;
 import reckon.plan.Lists;
-import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
@@ -49,12 +48,19 @@ public final class StandingClaims {
         ClaimFiles store = published.warehouse().claims();
         String folder = Objects.requireNonNull(held.claims().folder());
         List<OutputFile> files = store.filesIn(folder)
-                .filter(listed -> listed.stream().mapToLong(OutputFile::rows).sum() == held.claims().count())
+                .filter(listed -> listed.stream().mapToLong(OutputFile::rows).sum()
+                        == held.claims().count())
                 .orElseThrow(() -> PublishedFile.lostClaims(
-                        held.run(), folder, "the list of files in " + store.locationOf(folder) + " is missing or damaged"));
+                        held.run(),
+                        folder,
+                        "the list of files in " + store.locationOf(folder) + " is missing or damaged"));
         return Lists.map(
                 files,
                 file -> new PublishedFile(
-                        held.run(), Claims.ROOT + folder + file.location().substring(file.location().lastIndexOf('/')), file));
+                        held.run(),
+                        Claims.ROOT
+                                + folder
+                                + file.location().substring(file.location().lastIndexOf('/')),
+                        file));
     }
 }

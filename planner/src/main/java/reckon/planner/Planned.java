@@ -1,8 +1,8 @@
 package reckon.planner;
 
-import reckon.plan.index.UniqueIndex;
 import java.util.List;
 import reckon.plan.StagePlan;
+import reckon.plan.index.UniqueIndex;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.EdgePrices;
 import reckon.planner.stage.OperatorClass;
@@ -22,7 +22,8 @@ public record Planned(
         long shuffledBytes,
         List<EdgePrices.Price> prices,
         List<Operator> operators,
-        List<Rewritten.Note> notes, List<UniqueIndex> indexes) {
+        List<Rewritten.Note> notes,
+        List<UniqueIndex> indexes) {
     /**
      * One operator of the rewritten pipeline.
      *

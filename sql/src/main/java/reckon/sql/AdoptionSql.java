@@ -45,7 +45,11 @@ public final class AdoptionSql {
                             .formatted(
                                     Sql.identifier(table),
                                     Sql.literal(FileReads.PUBLISHED + Sql.glob(run) + "/" + table + "/*.parquet")));
-            return new Keys(run, "", (with.isEmpty() ? "" : "WITH " + with) + " FROM (" + parsed.getFirst().body().text() + ")");
+            return new Keys(
+                    run,
+                    "",
+                    (with.isEmpty() ? "" : "WITH " + with) + " FROM ("
+                            + parsed.getFirst().body().text() + ")");
         } catch (Refusal refusal) {
             throw refusal.in("--from", 1);
         }
@@ -54,10 +58,12 @@ public final class AdoptionSql {
     /** The pipeline as it would have run then, but without outputs, checks and numbers, and with nothing claimed. */
     public static Keys ofInput(String run, String fileName, String sql, String index, Instant admitted) {
         try {
-            StringBuilder preamble = new StringBuilder("CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n");
+            StringBuilder preamble =
+                    new StringBuilder("CREATE MACRO " + NO_NUMBER + "(series, n) AS CAST(n AS BIGINT);\n");
             for (Definition statement : ClaimedKeys.expand(Script.parse(sql), Histories.NONE)) {
                 if (statement.kind() == Definition.Kind.INDEX && statement.key().equals(index)) {
-                    return new Keys(run, preamble.toString(), select(statement.columns(), IndexStatement.tableOf(statement)));
+                    return new Keys(
+                            run, preamble.toString(), select(statement.columns(), IndexStatement.tableOf(statement)));
                 }
                 preamble.append(restated(statement, new Clock(admitted)));
             }
@@ -106,15 +112,16 @@ public final class AdoptionSql {
         String all = IntStream.range(0, runs.size())
                 .mapToObj(run -> "SELECT %s, %d AS run FROM \"billed by %2$d\"".formatted(keys, run))
                 .collect(Collectors.joining(" UNION ALL "));
-        return sql + """
+        return sql
+                + """
                 CREATE TABLE %s AS SELECT %s, count(*) AS times_billed, %s[min(run) + 1] AS first_run, \
                 %3$s[max(run) + 1] AS last_run FROM (%s) GROUP BY %s HAVING count(*) > 1 OR %s""".formatted(
-                        DUPLICATES,
-                        each(columns, i -> ClaimedKeys.key(i) + " AS " + Sql.identifier(columns.get(i))),
-                        Sql.list(Lists.map(runs, Keys::run)),
-                        all,
-                        keys,
-                        anyNull);
+                                DUPLICATES,
+                                each(columns, i -> ClaimedKeys.key(i) + " AS " + Sql.identifier(columns.get(i))),
+                                Sql.list(Lists.map(runs, Keys::run)),
+                                all,
+                                keys,
+                                anyNull);
     }
 
     /** Refuses a query's columns unless they can be those of an index with these names. */
@@ -124,7 +131,8 @@ public final class AdoptionSql {
                 throw new Refusal("the query must have exactly the index's columns, in its order: " + names);
             }
             return IntStream.range(0, names.size())
-                    .mapToObj(i -> IndexStatement.asKey(new Column(i, names.get(i), found.get(i).type())))
+                    .mapToObj(i -> IndexStatement.asKey(
+                            new Column(i, names.get(i), found.get(i).type())))
                     .toList();
         } catch (Refusal refusal) {
             throw refusal.in("--from", 1);

@@ -34,7 +34,9 @@ public record Declarations(
                 .boxed()
                 .toList();
         List<Integer> plain = Lists.filter(
-                calls, at -> file.at(at + 2).kind() == Token.Kind.STRING && file.at(at + 3).is(","));
+                calls,
+                at -> file.at(at + 2).kind() == Token.Kind.STRING
+                        && file.at(at + 3).is(","));
         return new Declarations(
                 indexes,
                 Lists.map(Lists.filter(statements, each -> each.kind() == Definition.Kind.TABLE), Definition::name),

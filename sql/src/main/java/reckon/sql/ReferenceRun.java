@@ -1,7 +1,5 @@
 package reckon.sql;
 
-import reckon.plan.index.Violation;
-import reckon.plan.index.Histories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
+import reckon.plan.index.Histories;
+import reckon.plan.index.Violation;
 
 /**
  * Runs a pipeline in one DuckDB process, as written but for where its paths start. It shares no plan or operator
@@ -122,10 +122,10 @@ public record ReferenceRun(
                 line = definition.line();
                 StrictCasts.during(session, () -> {
                     if (definition.kind() == Definition.Kind.INDEX) {
-statements.checkIndex(definition, histories);
-} else {
-statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
-}
+                        statements.checkIndex(definition, histories);
+                    } else {
+                        statements.execute(definition, viewsOnce && mentioned.contains(definition.key()));
+                    }
                     return definition;
                 });
             }

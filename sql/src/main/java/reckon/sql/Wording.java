@@ -29,6 +29,7 @@ public final class Wording {
         for (Definition definition : definitions.reversed()) {
             boolean runs = definition.kind() == Definition.Kind.TABLE
                     || definition.kind() == Definition.Kind.CHECK
+                    || definition.kind() == Definition.Kind.INDEX
                     || (definition.kind() == Definition.Kind.TEMP_TABLE && raising.contains(definition));
             if (!runs && !mentioned.contains(definition.key())) {
                 continue;

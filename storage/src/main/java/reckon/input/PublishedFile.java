@@ -1,6 +1,5 @@
 package reckon.input;
 
-import reckon.plan.index.Claims;
 import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
+import reckon.plan.index.Claims;
 import reckon.plan.night.FileRead;
 import reckon.warehouse.Tail;
 

@@ -1,7 +1,7 @@
 package reckon.warehouse;
 
-import java.io.InputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +64,8 @@ public final class ClaimFiles {
 
     /** Empty if the list is missing or damaged. */
     public Optional<List<OutputFile>> filesIn(String folder) {
-        return records.parse(pathOf(folder) + LIST, InputStream::readAllBytes).flatMap(ClaimFiles::unpack)
+        return records.parse(pathOf(folder) + LIST, InputStream::readAllBytes)
+                .flatMap(ClaimFiles::unpack)
                 .map(files ->
                         Lists.map(List.of(files), file -> file.at(place.locationOf(pathOf(folder) + file.location()))));
     }

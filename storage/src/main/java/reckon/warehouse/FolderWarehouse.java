@@ -71,7 +71,10 @@ final class FolderWarehouse implements Warehouse {
         try {
             Path staged = layout.staging(receipt.runId());
             Publication publication = claims().takeFrom(
-                    committed, Lists.map(committed.files(), file -> file.at(sourceOf(staged, file).toString())));
+                            committed,
+                            Lists.map(
+                                    committed.files(),
+                                    file -> file.at(sourceOf(staged, file).toString())));
             Optional<Manifest> found = read(target, false);
             if (found.isEmpty()
                     || (isPartial(target, receipt)

@@ -28,9 +28,10 @@ record S3Claims(S3Store store, S3Address records) implements ClaimFiles.Place {
 
     @Override
     public void delete(String folder) {
-        var _ = Requests.forEach(store.list(records.bucket(), records.resolve(folder).key()), object -> {
-            store.delete(object.address());
-            return object;
-        });
+        var _ = Requests.forEach(
+                store.list(records.bucket(), records.resolve(folder).key()), object -> {
+                    store.delete(object.address());
+                    return object;
+                });
     }
 }

@@ -1,7 +1,7 @@
 package reckon.plan.index;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /** The ways in which a run's keys can break an index, in the order in which they are looked for. */
 public enum Violation {

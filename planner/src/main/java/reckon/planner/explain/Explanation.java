@@ -1,7 +1,5 @@
 package reckon.planner.explain;
 
-import reckon.plan.index.KeyColumn;
-import reckon.plan.index.UniqueIndex;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +15,8 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
+import reckon.plan.index.KeyColumn;
+import reckon.plan.index.UniqueIndex;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planned;
 import reckon.planner.Planner;
@@ -91,7 +91,9 @@ public record Explanation(
 
     /** @param constantKeys null if workers compute them */
     public record IndexLine(
-            String name, String columns, @JsonProperty("constant_keys") @Nullable List<List<String>> constantKeys) {}
+            String name,
+            String columns,
+            @JsonProperty("constant_keys") @Nullable List<List<String>> constantKeys) {}
 
     /** Plans the pipeline twice, to show the naive plan beside the chosen one. */
     public static Explanation of(Pipeline pipeline, Statistics statistics, PlanOptions options) {
@@ -123,7 +125,8 @@ public record Explanation(
                                 .toList())
                         .toList(),
                 planned.operators().stream().map(Explanation::line).toList(),
-                planned.notes(), Lists.map(planned.indexes(), Explanation::line),
+                planned.notes(),
+                Lists.map(planned.indexes(), Explanation::line),
                 naive);
     }
 

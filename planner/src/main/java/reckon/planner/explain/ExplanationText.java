@@ -45,14 +45,19 @@ final class ExplanationText {
     }
 
     private void indexes() {
-        section("Unique indexes", Lists.map(chosen.indexes(), index -> List.of(
-                index.name(),
-                index.columns(),
-                index.constantKeys() == null
-                        ? "workers write its keys, and join them with those of the standing runs"
-                        : "claims " + index.constantKeys().stream()
-                                .map(key -> "(" + String.join(", ", key) + ")")
-                                .collect(Collectors.joining(", ")))));
+        section(
+                "Unique indexes",
+                Lists.map(
+                        chosen.indexes(),
+                        index -> List.of(
+                                index.name(),
+                                index.columns(),
+                                index.constantKeys() == null
+                                        ? "workers write its keys, and join them with those of the standing runs"
+                                        : "claims "
+                                                + index.constantKeys().stream()
+                                                        .map(key -> "(" + String.join(", ", key) + ")")
+                                                        .collect(Collectors.joining(", ")))));
     }
 
     private void rewrites(String title, boolean applied) {

@@ -51,7 +51,8 @@ public final class StagePlanner {
                 timeline.shuffledBytes(),
                 prices,
                 operators,
-                rewritten.notes(), written.indexes());
+                rewritten.notes(),
+                written.indexes());
     }
 
     private static List<StagePlan.Table> tables(Pipeline pipeline) {

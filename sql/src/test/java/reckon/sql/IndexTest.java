@@ -1,0 +1,134 @@
+package reckon.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Pipeline;
+import reckon.plan.Type;
+import reckon.plan.index.KeyColumn;
+import reckon.plan.index.UniqueIndex;
+
+class IndexTest {
+    private static final String OUTPUT = "CREATE TABLE Billed AS FROM 'x.csv';\n";
+
+    @Test
+    void anIndexOnVariablesIsComputedAtOnceAndAddsNoWork() {
+        Pipeline pipeline = bind(onQuery("SELECT CAST(getvariable('day') AS DATE) AS k"), "UTC");
+
+        assertThat(pipeline.indexes())
+                .containsExactly(new UniqueIndex(
+                        "i",
+                        List.of(new KeyColumn("k", Type.of(Type.Kind.DATE))),
+                        null,
+                        List.of(List.of("2027-01-04"))));
+        assertThat(pipeline.steps())
+                .filteredOn(step -> step.role() != Pipeline.Role.VIEW)
+                .extracting(Pipeline.Step::name)
+                .containsExactly("Billed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "Asia/Tokyo"})
+    void oneInstantIsOneKeyInEveryZone(String zone) {
+        assertThat(bind(onQuery("SELECT TIMESTAMPTZ '2027-01-04 10:00:00+01' AS k"), zone)
+                        .indexes()
+                        .getFirst()
+                        .constantKeys())
+                .containsExactly(List.of("2027-01-04 09:00:00+00"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a AS k FROM billed",
+                "SELECT DISTINCT getvariable('day') AS k FROM billed",
+                "FROM range(1000) r(k)",
+                "SELECT CAST(NULL AS DATE) AS k",
+                "SELECT CAST(getvariable('day') AS INTEGER) AS k",
+                "FROM (VALUES (1), (2)) v(k) LIMIT 1",
+                "FROM (VALUES (1), (2)) v(k) WHERE random() < 0.5"
+            })
+    void otherKeysAreLeftToTheWorkers(String query) {
+        Pipeline pipeline = bind(onQuery(query), "UTC");
+
+        assertThat(pipeline.indexes().getFirst().constantKeys()).isNull();
+        assertThat(pipeline.steps()).extracting(Pipeline.Step::name).contains(".claims-i", "check of index i");
+    }
+
+    @Test
+    void namesIgnoreCase() {
+        Pipeline pipeline = bind(
+                OUTPUT
+                        + "CREATE UNIQUE INDEX IF NOT EXISTS Ids ON main.BILLED (\"A\"); CREATE VIEW v AS FROM claimed('IDS')",
+                "UTC");
+
+        assertThat(pipeline.claimed()).containsExactly("ids");
+        assertThat(pipeline.indexes().getFirst().output()).isEqualTo("Billed");
+        assertThat(pipeline.indexes().getFirst().columns())
+                .extracting(KeyColumn::name)
+                .containsExactly("a");
+    }
+
+    @Test
+    void aPipelineKeepsItsOwnMacroNamedClaimed() {
+        assertThat(bind("CREATE MACRO claimed(x) AS upper(x); CREATE TABLE t AS SELECT claimed('a')", "UTC")
+                        .claimed())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            CREATE INDEX i ON billed (a)                                        | has the form CREATE UNIQUE INDEX
+            CREATE UNIQUE INDEX i ON billed (a + 1)                             | compute any formula in the table
+            CREATE UNIQUE INDEX i ON billed (a) WHERE a > 0                     | has the form
+            CREATE UNIQUE INDEX i ON billed USING art (a)                       | has the form
+            CREATE UNIQUE INDEX i ON billed ()                                  | has the form
+            CREATE UNIQUE INDEX ON billed (a)                                   | has the form
+            CREATE UNIQUE INDEX "../i" ON billed (a)                            | the name of an index
+            CREATE UNIQUE INDEX i ON billed (a, A)                              | has a column twice
+            CREATE UNIQUE INDEX i ON billed (b)                                 | has no column b; it has a
+            CREATE UNIQUE INDEX i ON other (a)                                  | must follow the last statement
+            CREATE UNIQUE INDEX i ON billed (a); CREATE OR REPLACE TABLE billed AS SELECT 1 AS a | must follow the last
+            CREATE VIEW v AS FROM billed; CREATE UNIQUE INDEX i ON v (a)        | write CREATE TEMP TABLE v
+            CREATE UNIQUE INDEX i ON billed (a); CREATE UNIQUE INDEX I ON billed (a) | already defined at line 2
+            CREATE UNIQUE INDEX i ON billed (a); CREATE TABLE t AS FROM claimed('j') | has declared the index j
+            """)
+    void otherFormsAreRefused(String statements, String cause) {
+        assertThatThrownBy(() -> bind(OUTPUT + statements, "UTC"))
+                .hasMessageStartingWith("night.sql:2: ")
+                .hasMessageContaining(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT CAST(a AS DOUBLE) AS k FROM billed                           | is DOUBLE, which cannot be a key
+            SELECT [a] AS k FROM billed                                         | make a column of each part
+            SELECT INTERVAL 1 DAY AS k                                          | epoch_us
+            SELECT 'a' COLLATE nocase AS k                                      | a collation
+            SELECT uuid() AS k                                                  | next_number, random or uuid
+            SELECT max(CAST(random() * 9 AS INTEGER)) AS k FROM billed          | next_number, random or uuid
+            SELECT concat('N', next_number('S', row_number() OVER (ORDER BY a))) AS k FROM billed UNION SELECT 'x' | next_number, random
+            """)
+    void keysThatCannotBeComparedAcrossRunsAreRefused(String query, String cause) {
+        assertThatThrownBy(() -> bind(onQuery(query), "UTC")).hasMessageContaining(cause);
+    }
+
+    private static String onQuery(String query) {
+        return OUTPUT + "CREATE VIEW v AS " + query + "; CREATE TEMP TABLE t AS FROM v; CREATE UNIQUE INDEX i ON t (k)";
+    }
+
+    private static Pipeline bind(String sql, String zone) {
+        return Binder.bind(
+                "night.sql",
+                sql,
+                new BindSettings(Map.of("day", "2027-1-4"), Instant.EPOCH, zone),
+                BinderTest::oneColumn);
+    }
+}
