@@ -171,7 +171,7 @@ final class BillCheck {
                                                 .equals(orderOf(rival).replaces()))
                                 || (job.pipeline() == Pipeline.SHIPMENTS
                                         && order.delivery()
-                                                .isMostlyIn(orderOf(rival).delivery())
+                                                .sharesAShipmentWith(orderOf(rival).delivery())
                                         && !order.replaces().equals(Optional.of(rival.key()))
                                         && reason.contains("--replaces")));
     }

@@ -22,7 +22,9 @@ final class Book {
         CORRECTED,
         CORRECTED_AMONG_UNBILLED,
         RETIRED,
-        LATE_DEPOT
+        LATE_DEPOT,
+        OVERLAP_AMONG_UNCLAIMED,
+        CORRECTED_AMONG_UNCLAIMED
     }
 
     private static final long SHIPMENTS_A_BOOK = 1_000_000;
@@ -51,9 +53,17 @@ final class Book {
             case OVERLAP_WITHOUT_NUMBERS -> overlap(Pipeline.UNBILLED_WITHOUT_NUMBERS);
             case CORRECTED -> correct(Pipeline.SHIPMENTS, night("next", 4, 8));
             case CORRECTED_AMONG_UNBILLED -> correct(Pipeline.UNBILLED, night("next", 2, 6));
+            case OVERLAP_AMONG_UNCLAIMED -> overlap(Pipeline.UNCLAIMED);
+            case CORRECTED_AMONG_UNCLAIMED -> correct(Pipeline.UNCLAIMED, night("next", 2, 6));
             case RETIRED -> retire();
             case LATE_DEPOT -> waitForADepot();
         }
+    }
+
+    /** No story: it has the cluster claim one depot's shipments twice, which the checks must notice. */
+    void claimTwice() {
+        atOnce(job("a", Pipeline.SHIPMENTS, order(night("a", 0, 4))));
+        atOnce(job("b", Pipeline.SHIPMENTS, order(night("b", 3, 7)).allowingDuplicates()));
     }
 
     private void sendAgain() {
@@ -63,6 +73,7 @@ final class Book {
         List<Order> changes = new ArrayList<>(List.of(
                 order(night.with(depot(4, 4))),
                 order(night.withoutOne()),
+                order(night("stale", 3, 7)),
                 order(night.renamed()),
                 order(night.in(name + "/moved")),
                 order(night.corrected(40)),

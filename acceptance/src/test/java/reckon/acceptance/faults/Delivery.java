@@ -81,15 +81,9 @@ record Delivery(String folder, List<Depot> depots, int rate) {
                         shipment -> new Charge(shipment, customerOf(shipment), depot.kilosOf(shipment) * rate)));
     }
 
-    /** Whether more than half of its shipments are in the other too. */
-    boolean isMostlyIn(Delivery other) {
+    boolean sharesAShipmentWith(Delivery other) {
         List<Long> firsts = other.depots.stream().map(Depot::firstShipment).toList();
-        return 2
-                        * depots.stream()
-                                .map(Depot::firstShipment)
-                                .filter(firsts::contains)
-                                .count()
-                > depots.size();
+        return depots.stream().map(Depot::firstShipment).anyMatch(firsts::contains);
     }
 
     private static long customerOf(long shipment) {

@@ -86,6 +86,9 @@ record Job(String key, String night, Pipeline pipeline, String plan, String edge
             if (!own.expect().isEmpty()) {
                 fields.set("expect", listOf(own.expect()));
             }
+            if (own.allowsDuplicates()) {
+                fields.put("allow_duplicates", true);
+            }
             if (own.edited()) {
                 fields.put("sql", "-- Reviewed.\n" + pipeline.sql().replace("kilos * rate", "rate * kilos"));
             }

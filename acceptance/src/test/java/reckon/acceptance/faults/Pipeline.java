@@ -11,8 +11,8 @@ import reckon.example.NightWriter;
 import reckon.example.Settlement;
 
 /**
- * What clients run. Each that reads the shared input publishes a value that tells its night from any other. Under a mere
- * label the same input would be one night, so billing, draws and receipts also test their rows with that value.
+ * What clients run. Each that reads the shared input publishes a value that tells its night from any other. Those that
+ * draw numbers claim it: billing with each customer, which the workers compare, and the others alone, which the ledger does.
  */
 enum Pipeline {
     BILLING("SELECT series, no FROM published.invoices"),
@@ -27,6 +27,7 @@ enum Pipeline {
             UNION ALL SELECT 'JRN', entry_no FROM published.journal"""),
     SHIPMENTS("SELECT series, no FROM published.bills", "shipments", "bill", "number"),
     UNBILLED("SELECT series, no FROM published.bills", "unbilled", "bill", "number"),
+    UNCLAIMED("SELECT series, no FROM published.bills", "unclaimed", "bill", "number"),
     UNBILLED_WITHOUT_NUMBERS("SELECT '' AS series, 0 AS no LIMIT 0", "unbilled", "bill"),
     ROLL_UP("SELECT '' AS series, 0 AS no LIMIT 0", "roll-up");
 
@@ -55,11 +56,7 @@ enum Pipeline {
                 }
                 return sql.toString();
             }
-            return this == SETTLEMENT
-                    ? Settlement.sql(false, NightWriter.Format.PARQUET)
-                            + "CREATE TABLE nights AS SELECT getvariable('night') AS night FROM range(1)"
-                            + " WHERE range::VARCHAR <> getvariable('night');"
-                    : resource(name().toLowerCase(Locale.ROOT));
+            return this == SETTLEMENT ? settlement() : resource(name().toLowerCase(Locale.ROOT));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -70,6 +67,13 @@ enum Pipeline {
         String sql =
                 this == DRAWS ? resource("draws-replayed") + sql().substring(sql().indexOf("-- From here")) : sql();
         return sql.replace("CREATE VIEW", "CREATE TEMP TABLE");
+    }
+
+    /** All nights of a trial settle one generated day, so they claim their own names in its place. */
+    private static String settlement() throws IOException {
+        return Settlement.sql(false, NightWriter.Format.PARQUET).replaceAll("(?m)^CREATE UNIQUE INDEX .*", "")
+                + "CREATE TABLE nights AS SELECT getvariable('night') AS night;"
+                + "CREATE UNIQUE INDEX settled_nights ON nights (night);";
     }
 
     private static String resource(String name) throws IOException {

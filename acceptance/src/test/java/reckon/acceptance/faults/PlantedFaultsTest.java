@@ -221,6 +221,24 @@ class PlantedFaultsTest {
     }
 
     @Test
+    void aKeyThatTwoRunsReallyClaim() throws IOException {
+        try (Trial spoilt = new Trial("double-claim")) {
+            spoilt.start(1);
+            new Book(spoilt, 0, new Random(0)).claimTwice();
+            assertThat(spoilt.violations(spoilt.finish()))
+                    .containsExactly(new Violation(
+                            Violation.Promise.BILLED_ONCE, "book0-b billed 12000 shipments twice, as did book0-a"));
+        }
+    }
+
+    @Test
+    void oneKeyOfARetiredRunThatIsClaimedAgain() {
+        Delivery.Charge claimed = trial.chargesOf(jobOf(Book.Story.RETIRED, "a")).getFirst();
+        assertThat(withCharges(jobOf(Book.Story.RETIRED, "next"), rows -> Stream.concat(rows, Stream.of(claimed))))
+                .contains(Violation.Promise.BILLED_ONCE);
+    }
+
+    @Test
     void aShipmentThatIsNeverBilled() {
         assertThat(withCharges(jobOf(Book.Story.SENT_AGAIN, "next"), rows -> rows.skip(1)))
                 .containsExactly(Violation.Promise.BILLED_ONCE);
@@ -260,7 +278,7 @@ class PlantedFaultsTest {
         List<Event.Refused> refusals = History.only(Event.Refused.class, sound).stream()
                 .filter(refused -> !refused.job().equals(jobOf(Book.Story.RETIRED, "a")))
                 .toList();
-        assertThat(refusals).hasSize(13);
+        assertThat(refusals).hasSize(14);
         Event.Listing last = History.only(Event.Listing.class, sound).getLast();
         for (Event.Refused refused : refusals) {
             Job job = refused.job();

@@ -8,7 +8,10 @@ SELECT *, row_number() OVER (PARTITION BY CAST(floor(coin * 1000) AS INTEGER) OR
 
 CREATE TABLE lots AS
 SELECT 'LOT' AS series, next_number('LOT', row_number() OVER (ORDER BY first_token)) AS no,
-       CASE WHEN lot::VARCHAR <> getvariable('night') THEN getvariable('night') END AS night, lot, orders, total
+       getvariable('night') AS night, lot, orders, total
 FROM (SELECT CAST(floor(coin * 500) AS INTEGER) AS lot, min(token) AS first_token, count(*) AS orders,
              CAST(sum(cents) AS BIGINT) AS total
       FROM drawn GROUP BY ALL);
+
+CREATE TEMP TABLE tonight AS SELECT getvariable('night') AS night;
+CREATE UNIQUE INDEX drawn_nights ON tonight (night);
