@@ -171,7 +171,8 @@ final class BillCheck {
                                                 .equals(orderOf(rival).replaces()))
                                 || (job.pipeline() == Pipeline.SHIPMENTS
                                         && order.delivery()
-                                                .sharesAShipmentWith(orderOf(rival).delivery())
+                                                .sharesAShipmentWith(
+                                                        orderOf(rival).delivery())
                                         && !order.replaces().equals(Optional.of(rival.key()))
                                         && reason.contains("--replaces")));
     }

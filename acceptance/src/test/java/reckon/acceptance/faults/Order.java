@@ -9,7 +9,13 @@ import java.util.Optional;
  * @param edited whether its SQL was edited without a change of meaning
  * @param expect the paths of {@code --expect}, or none
  */
-record Order(String book, Delivery delivery, boolean edited, Optional<String> replaces, List<String> expect, boolean allowsDuplicates) {
+record Order(
+        String book,
+        Delivery delivery,
+        boolean edited,
+        Optional<String> replaces,
+        List<String> expect,
+        boolean allowsDuplicates) {
     Order(String book, Delivery delivery) {
         this(book, delivery, false, Optional.empty(), List.of(), false);
     }

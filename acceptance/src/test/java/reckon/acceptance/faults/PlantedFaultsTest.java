@@ -233,7 +233,8 @@ class PlantedFaultsTest {
 
     @Test
     void oneKeyOfARetiredRunThatIsClaimedAgain() {
-        Delivery.Charge claimed = trial.chargesOf(jobOf(Book.Story.RETIRED, "a")).getFirst();
+        Delivery.Charge claimed =
+                trial.chargesOf(jobOf(Book.Story.RETIRED, "a")).getFirst();
         assertThat(withCharges(jobOf(Book.Story.RETIRED, "next"), rows -> Stream.concat(rows, Stream.of(claimed))))
                 .contains(Violation.Promise.BILLED_ONCE);
     }
