@@ -13,6 +13,7 @@
     <module>planner</module>
     <module>columns</module>
     <module>storage</module>
+    <module>iceberg</module>
     <module>kernel</module>
     <module>scheduler</module>
     <module>ledger</module>
@@ -25,6 +26,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <iceberg.version>1.12.0</iceberg.version>
     <reckon.home>${maven.multiModuleProjectDirectory}</reckon.home>
     <reckon.lib>${reckon.home}/target/lib</reckon.lib>
     <!-- The front end reads DuckDB's internal plan format, so this version is pinned. -->

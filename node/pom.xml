@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
+      <artifactId>reckon-iceberg</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
       <artifactId>reckon-kernel</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -25,6 +25,17 @@ class ModuleBoundariesTest {
     }
 
     @Test
+    void onlyItsOwnModuleKnowsIcebergsLibrary() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("reckon.iceberg..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("org.apache.iceberg..", "org.apache.avro..")
+                .check(PRODUCT);
+    }
+
+    @Test
     void thePlannerAndTheStateMachinesHaveNoFilesSocketsThreadsOrClocks() {
         noClasses()
                 .that()

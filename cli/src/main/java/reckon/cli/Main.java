@@ -50,6 +50,7 @@ public final class Main {
             VoidCommand.class,
             RetireCommand.class,
             SeriesCommand.class,
+            NamespaceCommand.class,
             ClusterCommand.class,
             CoordinatorCommand.class,
             WorkerCommand.class,

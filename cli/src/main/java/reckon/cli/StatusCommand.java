@@ -99,6 +99,10 @@ final class StatusCommand implements Callable<Integer> {
         lines.add("Series");
         view.series()
                 .forEachEntry((name, last) -> lines.add(String.format(Locale.ROOT, "  %-24s %d", name, last.asLong())));
+        if (!view.namespaces().isEmpty()) {
+            lines.add("Iceberg namespaces");
+        }
+        view.namespaces().forEach(namespace -> lines.addAll(NamespaceCommand.linesOf(namespace)));
         return Shown.eachOnALine(lines);
     }
 

@@ -26,6 +26,7 @@ public record ClusterView(
         JsonNode runs,
         JsonNode refusals,
         JsonNode series,
+        JsonNode namespaces,
         @Nullable JsonNode warehouse) {
     private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
@@ -91,6 +92,7 @@ public record ClusterView(
                 status.has("runs") ? status.get("runs") : ApiJson.MAPPER.createArrayNode(),
                 status.has("refusals") ? status.get("refusals") : ApiJson.MAPPER.createArrayNode(),
                 status.has("series") ? status.get("series") : ApiJson.MAPPER.createObjectNode(),
+                status.has("namespaces") ? status.get("namespaces") : ApiJson.MAPPER.createArrayNode(),
                 status.get("warehouse"));
     }
 
@@ -99,7 +101,7 @@ public record ClusterView(
     }
 
     public ClusterView withNodes(List<Node> newNodes) {
-        return new ClusterView(majority, error, newNodes, runs, refusals, series, warehouse);
+        return new ClusterView(majority, error, newNodes, runs, refusals, series, namespaces, warehouse);
     }
 
     /** Why nothing can be published. */

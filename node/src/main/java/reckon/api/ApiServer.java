@@ -139,7 +139,9 @@ public final class ApiServer implements AutoCloseable {
         }
         try {
             return dispatch(exchange, textOf(body))
-                    .map(answer -> new Reply(200, answer))
+                    .map(answer -> answer instanceof Route.Answer(int status, Object given)
+                            ? new Reply(status, given)
+                            : new Reply(200, answer))
                     .orElseGet(() -> refuse(
                             404, "there is no " + exchange.getRequestURI().getPath()));
         } catch (TimeoutException | InterruptedException e) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import reckon.iceberg.catalog.NamespaceStatus;
 import reckon.net.Release;
 
 /**
@@ -17,6 +18,7 @@ public record ClusterStatus(
         List<RunStatus> runs,
         List<Refusal> refusals,
         SortedMap<String, Long> series,
+        List<NamespaceStatus> namespaces,
         Warehouse warehouse,
         @Nullable String error) {
     /**

@@ -22,6 +22,11 @@ public final class Https {
         return !Hosts.isLoopback(coordinator.host());
     }
 
+    /** The start of a coordinator's URLs. */
+    public static String originOf(Address coordinator) {
+        return (isNeeded(coordinator) ? "https://" : "http://") + coordinator;
+    }
+
     /** Trusts the cluster's coordinators and nobody else, so a worker is never given the token. */
     public static SSLContext client(Credentials credentials) {
         try {

@@ -18,6 +18,9 @@ public record Route(String method, Pattern path, boolean joins, Function<Request
         }
     }
 
+    /** A response with a status of the handler's choice. */
+    public record Answer(int status, Object body) {}
+
     /** Each {@code *} in the path stands for one segment. */
     public static Route get(String path, Function<Request, Optional<?>> handler) {
         return new Route("GET", pattern(path), false, handler);

@@ -121,6 +121,7 @@ record CoordinatorApi(
                                 refusal.error()))
                         .toList(),
                 recorded.shown(read.series(), read.runs()),
+                leader.catalog().lastKnown(),
                 warehouse(outdated.or(leader.publisher()::problem)
                         .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
                 outdated.map(_ -> "the ledger is behind its warehouse").orElse(null));

@@ -14,6 +14,7 @@ import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import reckon.api.ApiServer;
+import reckon.api.Relay;
 import reckon.api.Route;
 import reckon.gate.GateMessage;
 import reckon.ledger.Command;
@@ -46,6 +47,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private final RemoteSites sites;
     private final Services services;
+    private final Relay relay;
     private final ApiServer api;
     private volatile Optional<Leadership> leadership = Optional.empty();
 
@@ -84,6 +86,8 @@ public final class CoordinatorNode implements AutoCloseable {
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         routes.addAll(new CoordinatorApi(config, services, leader, rehearsal::isAlive).routes());
         routes.addAll(new RepairApi(services, leader).routes());
+        relay = new Relay(config.credentials());
+        routes.addAll(new CatalogApi(config.address(), services, leader, relay).routes());
         routes.replaceAll(route -> route.readsRuns() ? confirmed(route, leader) : route);
         api = new ApiServer(config.address(), config.credentials(), routes);
         LOG.info("Coordinator {} listens on {}", config.id(), config.address());
@@ -119,6 +123,7 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void close() {
         api.close();
+        relay.close();
         services.majority().ledger().close();
         leadership.ifPresent(Leadership::end);
         services.transport().close();

@@ -1,7 +1,8 @@
 package reckon.coordinator;
 
 /** What a coordinator runs only while it leads. Each term has its own. */
-record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admission, RunViews views) {
+record Leadership(
+        Publisher publisher, SchedulerHost scheduler, Admission admission, RunViews views, CatalogHost catalog) {
     static Leadership begin(Services services, long term) {
         Publisher publisher = new Publisher(services, term);
         SchedulerHost scheduler = new SchedulerHost(services, term, publisher);
@@ -23,7 +24,8 @@ record Leadership(Publisher publisher, SchedulerHost scheduler, Admission admiss
                 publisher,
                 scheduler,
                 admission,
-                new RunViews(services, publisher, scheduler, new Rationed<>(System::nanoTime, RunViews::isLarge)));
+                new RunViews(services, publisher, scheduler, new Rationed<>(System::nanoTime, RunViews::isLarge)),
+                CatalogHost.start(services, publisher, term));
     }
 
     void end() {

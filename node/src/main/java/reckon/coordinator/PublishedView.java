@@ -1,6 +1,5 @@
 package reckon.coordinator;
 
-import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.PublishedFile;
 import reckon.ledger.Command;
@@ -124,19 +122,7 @@ public final class PublishedView {
     }
 
     private static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
-        Warehouse.Published published = warehouse
-                .find(run.key())
-                .filter(found -> found.receipt().runId().equals(run.id()))
-                .orElseThrow(() -> new ReckonException(
-                        DATA,
-                        "Run '%s' was published, but is missing from %s. %s"
-                                .formatted(
-                                        run.key(), warehouse.locationOf(run.key()), PublishedFile.waysOn(run.key()))));
-        List<String> paths = published.paths();
-        return IntStream.range(0, paths.size())
-                .mapToObj(i -> new PublishedFile(
-                        run.key(), paths.get(i), published.files().get(i)))
-                .toList();
+        return PublishedFile.allOf(warehouse, run.key(), run.id());
     }
 
     /** A replacement that the source reads under its own key does not also stand in for another. */

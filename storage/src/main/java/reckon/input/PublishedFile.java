@@ -7,11 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
 import reckon.plan.night.FileRead;
 import reckon.warehouse.Tail;
+import reckon.warehouse.Warehouse;
 
 /**
  * A file of an earlier run, as that run's manifest describes it.
@@ -20,6 +22,22 @@ import reckon.warehouse.Tail;
  * @param path where it lies in a warehouse that is a folder, and what {@code filename} shows
  */
 public record PublishedFile(String key, String path, OutputFile written) {
+    /** Fails by name unless the warehouse has the manifest of this very run. */
+    public static List<PublishedFile> allOf(Warehouse warehouse, String key, String runId) {
+        Warehouse.Published published = warehouse
+                .find(key)
+                .filter(found -> found.receipt().runId().equals(runId))
+                .orElseThrow(() -> new ReckonException(
+                        DATA,
+                        "Run '%s' was published, but is missing from %s. %s"
+                                .formatted(key, warehouse.locationOf(key), waysOn(key))));
+        List<String> paths = published.paths();
+        return IntStream.range(0, paths.size())
+                .mapToObj(i ->
+                        new PublishedFile(key, paths.get(i), published.files().get(i)))
+                .toList();
+    }
+
     /** What every failure of this kind ends with. */
     public static String waysOn(String key) {
         return "Restore it from a backup. If the run is gone for good, `reckon retire %s --forget` goes on without its rows."

@@ -12,11 +12,14 @@ import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
 /** A record is written in staging and linked into place. A link, unlike a rename, fails if the name is taken. */
-record FolderRecords(FolderLayout layout, Disk disk, Drafts drafts) implements Records {
+record FolderRecords(FolderLayout layout, Path folder, Disk disk, Drafts drafts) implements Records {
     @Override
     public boolean create(String name, byte[] bytes) {
-        Path target = layout.records().resolve(name);
+        Path target = folder.resolve(name);
         try {
+            if (!folder.equals(layout.records())) {
+                disk.createFolders(folder);
+            }
             return drafts.with(bytes, draft -> {
                 disk.sync(draft);
                 return link(target, draft);
@@ -34,8 +37,9 @@ record FolderRecords(FolderLayout layout, Disk disk, Drafts drafts) implements R
             linked = false;
         }
         // Also when another writer linked it: that one may have died before it synced.
-        disk.sync(layout.records());
-        disk.sync(layout.warehouse());
+        for (Path above = folder; above != null && above.startsWith(layout.warehouse()); above = above.getParent()) {
+            disk.sync(above);
+        }
         return linked;
     }
 
@@ -46,7 +50,7 @@ record FolderRecords(FolderLayout layout, Disk disk, Drafts drafts) implements R
 
     @Override
     public <T> Optional<T> parse(String name, S3Store.Parser<T> parser) {
-        Path file = layout.records().resolve(name);
+        Path file = folder.resolve(name);
         try (InputStream in = Files.newInputStream(file)) {
             return Optional.of(parser.parse(in));
         } catch (NoSuchFileException e) {
@@ -59,12 +63,33 @@ record FolderRecords(FolderLayout layout, Disk disk, Drafts drafts) implements R
     @Override
     public List<String> names(String prefix) {
         try {
-            return disk.list(layout.records()).stream()
+            return disk.list(folder).stream()
                     .map(file -> String.valueOf(file.getFileName()))
                     .filter(name -> name.startsWith(prefix))
                     .toList();
         } catch (IOException e) {
-            throw ReckonException.of("list " + layout.records(), e);
+            throw ReckonException.of("list " + folder, e);
         }
+    }
+
+    @Override
+    public void delete(String name) {
+        try {
+            if (Files.deleteIfExists(folder.resolve(name))) {
+                disk.sync(folder);
+            }
+        } catch (IOException e) {
+            throw ReckonException.of("delete " + locationOf(name), e);
+        }
+    }
+
+    @Override
+    public String locationOf(String name) {
+        return folder.resolve(name).toString();
+    }
+
+    @Override
+    public Records within(String name) {
+        return new FolderRecords(layout, folder.resolve(name), disk, drafts);
     }
 }

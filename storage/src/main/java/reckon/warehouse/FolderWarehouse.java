@@ -273,7 +273,7 @@ final class FolderWarehouse implements Warehouse {
 
     @Override
     public Records records() {
-        return new FolderRecords(layout, disk, drafts);
+        return new FolderRecords(layout, layout.records(), disk, drafts);
     }
 
     @Override

@@ -28,4 +28,13 @@ public interface Records {
 
     /** Sorted. */
     List<String> names(String prefix);
+
+    /** Does nothing if there is no such record. */
+    void delete(String name);
+
+    /** Its path or {@code s3://} address. It does no I/O. */
+    String locationOf(String name);
+
+    /** The records in a folder below these. */
+    Records within(String name);
 }

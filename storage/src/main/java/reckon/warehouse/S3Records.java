@@ -30,4 +30,19 @@ record S3Records(S3Store store, S3Address folder) implements Records {
                 .sorted()
                 .toList();
     }
+
+    @Override
+    public void delete(String name) {
+        store.delete(folder.resolve(name));
+    }
+
+    @Override
+    public String locationOf(String name) {
+        return folder.resolve(name).toString();
+    }
+
+    @Override
+    public Records within(String name) {
+        return new S3Records(store, folder.resolve(name));
+    }
 }

@@ -1,0 +1,54 @@
+package reckon.acceptance.lake;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import reckon.net.Certificates;
+import reckon.net.Credentials;
+import reckon.testing.Tool;
+
+/** Two clusters, one in a folder and one on MinIO with TLS, and readers that know both. Nested test classes share them. */
+final class Lake implements BeforeAllCallback, AfterAllCallback {
+    Path scratch;
+    Readers readers;
+    Lakehouse folder;
+    Lakehouse bucket;
+    private ExtensionContext owner;
+
+    @Override
+    public void beforeAll(ExtensionContext context) throws Exception {
+        if (owner != null) {
+            return;
+        }
+        Tool.READERS.require();
+        Tool.MINIO.require();
+        owner = context;
+        scratch = Files.createTempDirectory("reckon-lake");
+        Credentials credentials = Certificates.create(scratch.resolve("credentials"), List.of());
+        readers = new Readers(scratch.resolve("readers"), credentials.authorities());
+        folder = Lakehouse.inFolder(scratch.resolve("folder"));
+        bucket = Lakehouse.inBucket(scratch.resolve("bucket"), credentials);
+        readers.attach(folder.catalog(), folder.settings());
+        readers.attach(bucket.catalog(), bucket.settings());
+    }
+
+    Lakehouse named(String catalog) {
+        return catalog.equals(folder.catalog()) ? folder : bucket;
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) {
+        if (context.equals(owner)) {
+            try (var _ = folder;
+                    var _ = bucket;
+                    var _ = readers) {
+                owner = null;
+            }
+            FileUtils.deleteQuietly(scratch.toFile());
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package reckon.acceptance.lake;
+
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** All cases that need Spark, which takes long to start. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("LakeTest")
+class LakeTest {
+    @RegisterExtension
+    static final Lake LAKE = new Lake();
+
+    @Nested
+    class Nights extends ServedNightsCases {}
+
+    @Nested
+    class Types extends ServedTypesCases {}
+}

@@ -1,0 +1,90 @@
+"""Spark, pyiceberg and pyarrow for a test. Each line of input calls one function, in JSON."""
+
+import json
+import sys
+import traceback
+
+import pyarrow.parquet as pq
+from pyiceberg.catalog import Catalog, load_catalog
+from pyiceberg.expressions import EqualTo
+from pyspark.sql import SparkSession
+
+SCRATCH, TRUST_STORE, AUTHORITY = sys.argv[1:]
+catalogs: dict[str, Catalog] = {}
+spark = (
+    SparkSession.builder.master("local[2]")
+    .config("spark.ui.enabled", "false")
+    .config("spark.driver.host", "127.0.0.1")
+    .config("spark.local.dir", SCRATCH)
+    .config("spark.sql.session.timeZone", "UTC")
+    .config("spark.sql.shuffle.partitions", "2")
+    .config(
+        "spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions"
+    )
+    .config(
+        "spark.driver.extraJavaOptions",
+        f"-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Djavax.net.ssl.trustStore={TRUST_STORE}",
+    )
+    .getOrCreate()
+)
+
+
+def shown(rows: list[dict[str, object]]) -> list[str]:
+    """Without NULLs, the order of columns or their case, in which nights may differ."""
+    return sorted(
+        json.dumps(
+            {name.lower(): value for name, value in row.items() if value is not None},
+            default=lambda value: repr(value.bytes) if hasattr(value, "bytes") else str(value),
+            sort_keys=True,
+        )
+        for row in rows
+    )
+
+
+def attach(name: str, settings: dict[str, str]) -> list[str]:
+    spark.conf.set(f"spark.sql.catalog.{name}", "org.apache.iceberg.spark.SparkCatalog")
+    for key, value in {**settings, "cache-enabled": "false"}.items():
+        spark.conf.set(f"spark.sql.catalog.{name}.{key}", value)
+    if settings["type"] == "rest":
+        catalogs[name] = load_catalog(name, **settings, ssl={"cabundle": AUTHORITY})
+    return []
+
+
+def sql(query: str) -> list[str]:
+    result = spark.sql(query)
+    return shown(result.toArrow().to_pylist()) if result.columns else []
+
+
+def appended(table: str, since: str) -> list[str]:
+    return shown(spark.read.option("start-snapshot-id", since).table(table).toArrow().to_pylist())
+
+
+def scan(catalog: str, name: str, condition: str, tag: str) -> list[str]:
+    table = catalogs[catalog].load_table(name)
+    # Its parser has no literal for bytes.
+    test = EqualTo("v", bytes.fromhex(condition[6:-1])) if "X'" in condition else condition
+    rows = table.scan(row_filter=test, snapshot_id=table.refs()[tag].snapshot_id)
+    return shown(rows.to_arrow().to_pylist())
+
+
+def pinned(catalog: str, namespace: str) -> list[str]:
+    return [catalogs[catalog].load_namespace_properties(namespace)["pinned"]]
+
+
+def files(keys_by_path: dict[str, str]) -> list[str]:
+    return shown(
+        [
+            {**row, "run_key": key}
+            for path, key in keys_by_path.items()
+            for row in pq.ParquetFile(path).read().to_pylist()
+        ]
+    )
+
+
+for line in sys.stdin:
+    function, *arguments = json.loads(line)
+    try:
+        answer = {"rows": globals()[function](*arguments)}
+    except Exception:
+        answer = {"error": traceback.format_exc()}
+    print("\nanswer", json.dumps(answer), flush=True)

@@ -1,0 +1,146 @@
+package reckon.iceberg.catalog;
+
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
+
+/**
+ * The numbered versions of one namespace's {@link History} in the warehouse. Each number can be written once, and its
+ * writer has read the version before it first, and the ledger afterwards. So a later version shows a later moment,
+ * whichever leaders wrote the two. Any thread may call, and every call blocks.
+ */
+final class HistoryLog {
+    private static final int DIGITS = 10;
+
+    private record Version(long number, History history) {}
+
+    private final Namespace namespace;
+    private final Warehouse warehouse;
+    private final String address;
+    private final Ledger ledger;
+    private final Records versions;
+    private final Records manifests;
+    private volatile @Nullable Version cached;
+
+    HistoryLog(Namespace namespace, Warehouse warehouse, String address, Ledger ledger) {
+        this.namespace = namespace;
+        this.warehouse = warehouse;
+        this.address = address;
+        this.ledger = ledger;
+        Records folder = warehouse.records().within("iceberg").within(namespace.folder());
+        versions = folder.within("versions");
+        manifests = folder.within("manifests");
+    }
+
+    Namespace namespace() {
+        return namespace;
+    }
+
+    Records manifests() {
+        return manifests;
+    }
+
+    /** Its current snapshot is the ledger as it stood at some time during this call. */
+    History current() {
+        History history = latest().history;
+        return history.shows(ledger.now(namespace.path())) ? history : advance();
+    }
+
+    private synchronized History advance() {
+        while (true) {
+            Version last = latest();
+            Ledger.Moment moment = ledger.now(namespace.path());
+            if (last.history.shows(moment)) {
+                return last.history;
+            }
+            ledger.requireOwnWarehouse();
+            String name = nameOf(last.number + 1);
+            String prefix = name + "-"
+                    + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+            long id = last.history.nextId(System.currentTimeMillis());
+            History next = new SnapshotWriter(warehouse, address, manifests, id, prefix).write(last.history, moment);
+            if (versions.create(name, History.FORMAT.pack(next))) {
+                // After a long pause the number may be that of a version which has been swept away.
+                return latest().history;
+            }
+        }
+    }
+
+    private Version latest() {
+        String place = manifests.locationOf("");
+        List<Long> numbers = numbers();
+        if (numbers.isEmpty()) {
+            cached = null;
+            return new Version(0, History.empty(place));
+        }
+        Version known = cached;
+        if (known == null || known.number != numbers.getLast()) {
+            History stored = read(numbers.getLast());
+            // In a warehouse that was moved or copied, the files would lead readers to the original.
+            known = new Version(numbers.getLast(), stored.place().equals(place) ? stored : History.empty(place));
+            cached = known;
+        }
+        return known;
+    }
+
+    private List<Long> numbers() {
+        return versions.names("").stream()
+                .filter(name -> name.matches("[0-9]{" + DIGITS + "}"))
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    private History read(long number) {
+        String what =
+                "The metadata of namespace %s, which dropping and creating it makes again,".formatted(namespace.name());
+        return versions.parse(nameOf(number), in -> History.FORMAT.unpack(in.readAllBytes(), History.class, what))
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.TRANSIENT, versions.locationOf(nameOf(number)) + " has vanished"));
+    }
+
+    /** Deletes what neither of the last two versions needs. A reader may have just been given the one before the last. */
+    void sweep() {
+        List<Long> numbers = numbers();
+        if (numbers.size() < 2) {
+            return;
+        }
+        List<Long> kept = numbers.subList(numbers.size() - 2, numbers.size());
+        Set<String> needed = new HashSet<>();
+        for (History history : Lists.map(kept, this::read)) {
+            history.runs().forEach(run -> run.parts().values().forEach(part -> needed.add(part.manifest())));
+            for (String table : Lists.distinct(Lists.map(history.layouts(), layout -> History.fold(layout.table())))) {
+                history.snapshots().forEach(snapshot -> needed.add(Manifests.listName(snapshot, table)));
+            }
+        }
+        // The files of a later version may be being written.
+        String later = nameOf(kept.getLast() + 1);
+        delete(manifests, name -> name.compareTo(later) < 0 && !needed.contains(name));
+        delete(versions, name -> name.compareTo(nameOf(kept.getFirst())) < 0);
+    }
+
+    synchronized void deleteAll() {
+        delete(versions, _ -> true);
+        delete(manifests, _ -> true);
+    }
+
+    private static void delete(Records folder, Predicate<String> isWaste) {
+        var _ = Parallel.map(Lists.filter(folder.names(""), isWaste), 16, name -> {
+            folder.delete(name);
+            return name;
+        });
+    }
+
+    private static String nameOf(long number) {
+        return String.format(Locale.ROOT, "%0" + DIGITS + "d", number);
+    }
+}

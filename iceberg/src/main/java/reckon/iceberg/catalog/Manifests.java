@@ -1,0 +1,114 @@
+package reckon.iceberg.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.GenericPartitionFieldSummary;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.S3Address;
+import reckon.warehouse.Records;
+
+/** Iceberg's Avro files: a manifest for each run and table, and a list of those for each snapshot and table. */
+final class Manifests {
+    static final int FORMAT_VERSION = 2;
+    static final PartitionSpec BY_RUN = PartitionSpec.builderFor(new Schema(Fields.RUN_KEY))
+            .identity(Fields.RUN_KEY.name())
+            .build();
+
+    private static final org.apache.avro.Schema LIST_ENTRY =
+            AvroSchemaUtil.convert(ManifestFile.schema(), "manifest_file");
+
+    private Manifests() {}
+
+    /** Without a scheme, Spark would look in its default file system. No reader decodes the path. */
+    static String uriOf(String location) {
+        return S3Address.matches(location) ? location : "file://" + location;
+    }
+
+    static String manifestName(String prefix, String runId, String table) {
+        return prefix + "-run-" + UUID.nameUUIDFromBytes((runId + "/" + table).getBytes(UTF_8)) + ".avro";
+    }
+
+    static String listName(History.Snapshot snapshot, String table) {
+        return snapshot.prefix() + "-list-" + UUID.nameUUIDFromBytes(table.getBytes(UTF_8)) + ".avro";
+    }
+
+    static byte[] manifest(String key, long snapshotId, List<OutputFile> files) {
+        PartitionData partition = new PartitionData(BY_RUN.partitionType());
+        partition.set(0, key);
+        InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
+        try (ManifestWriter<DataFile> writer = ManifestFiles.write(FORMAT_VERSION, BY_RUN, out, snapshotId)) {
+            for (OutputFile file : files) {
+                writer.add(DataFiles.builder(BY_RUN)
+                        .withPath(uriOf(file.location()))
+                        .withFormat(FileFormat.PARQUET)
+                        .withPartition(partition)
+                        .withRecordCount(file.rows())
+                        .withFileSizeInBytes(file.bytes())
+                        .build());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    /** The library writes one only as a part of a commit, for which it draws the snapshot's id itself. */
+    static byte[] list(List<History.Share> shares, Records folder) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(LIST_ENTRY))) {
+            writer.setCodec(CodecFactory.deflateCodec(1))
+                    .setMeta("format-version", FORMAT_VERSION)
+                    .create(LIST_ENTRY, out);
+            for (History.Share share : shares) {
+                writer.append(entryOf(share.run(), share.part(), folder));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    private static GenericRecord entryOf(History.Member run, History.Part part, Records folder) {
+        ByteBuffer key = ByteBuffer.wrap(run.key().getBytes(UTF_8));
+        return new GenericRecordBuilder(LIST_ENTRY)
+                .set(ManifestFile.PATH.name(), uriOf(folder.locationOf(part.manifest())))
+                .set(ManifestFile.LENGTH.name(), part.manifestBytes())
+                .set(ManifestFile.SPEC_ID.name(), BY_RUN.specId())
+                .set(ManifestFile.MANIFEST_CONTENT.name(), 0)
+                .set(ManifestFile.SEQUENCE_NUMBER.name(), run.addedBy())
+                .set(ManifestFile.MIN_SEQUENCE_NUMBER.name(), run.addedBy())
+                .set(ManifestFile.SNAPSHOT_ID.name(), run.addedBy())
+                .set(ManifestFile.ADDED_FILES_COUNT.name(), part.files())
+                .set(ManifestFile.EXISTING_FILES_COUNT.name(), 0)
+                .set(ManifestFile.DELETED_FILES_COUNT.name(), 0)
+                .set(ManifestFile.ADDED_ROWS_COUNT.name(), part.rows())
+                .set(ManifestFile.EXISTING_ROWS_COUNT.name(), 0L)
+                .set(ManifestFile.DELETED_ROWS_COUNT.name(), 0L)
+                .set(
+                        ManifestFile.PARTITION_SUMMARIES.name(),
+                        List.of(new GenericPartitionFieldSummary(false, false, key, key)))
+                .build();
+    }
+}

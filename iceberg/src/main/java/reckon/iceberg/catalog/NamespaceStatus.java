@@ -1,0 +1,48 @@
+package reckon.iceberg.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param pinned the name under which readers find the current snapshot, also once there are later ones
+ * @param tables those that are served
+ * @param refused why each of the others is not
+ * @param problem why nothing is served
+ */
+public record NamespaceStatus(
+        String name,
+        String pattern,
+        @Nullable String pinned,
+        int runs,
+        List<String> tables,
+        SortedMap<String, String> refused,
+        @Nullable String problem) {
+    static NamespaceStatus of(Namespace namespace, History history) {
+        List<String> tables = new ArrayList<>();
+        SortedMap<String, String> refused = new TreeMap<>();
+        history.tables().forEach((table, spelling) -> {
+            try {
+                var _ = new Fields(history, table).schemaOf(history.sharesOf(table, history.current()));
+                tables.add(spelling);
+            } catch (RefusedTable e) {
+                refused.put(spelling, e.reason());
+            }
+        });
+        String pinned = RestCatalog.pinnedName(namespace, history);
+        return new NamespaceStatus(
+                namespace.name(),
+                namespace.pattern(),
+                pinned,
+                history.standing().size(),
+                tables,
+                refused,
+                null);
+    }
+
+    static NamespaceStatus failing(String name, String pattern, String problem) {
+        return new NamespaceStatus(name, pattern, null, 0, List.of(), new TreeMap<>(), problem);
+    }
+}

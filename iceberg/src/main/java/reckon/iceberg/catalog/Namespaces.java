@@ -1,0 +1,109 @@
+package reckon.iceberg.catalog;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
+
+/**
+ * The namespaces of a warehouse, for one term of a leader. They are kept there, so they outlast the ledger. Any thread
+ * may call, and every call blocks.
+ */
+public final class Namespaces {
+    private final Warehouse warehouse;
+    private final String address;
+    private final Ledger ledger;
+    private final Records definitions;
+    private final Map<Namespace, HistoryLog> logs = new ConcurrentHashMap<>();
+
+    public Namespaces(Warehouse warehouse, String address, Ledger ledger) {
+        this.warehouse = warehouse;
+        this.address = address;
+        this.ledger = ledger;
+        definitions = warehouse.records().within("namespaces");
+    }
+
+    /** A repeat changes nothing. */
+    public void create(String name, String pattern) {
+        Namespace wanted = Namespace.of(name, pattern);
+        ledger.requireOwnWarehouse();
+        if (definition(name).isEmpty()) {
+            var _ = definitions.create(name, Namespace.FORMAT.pack(wanted));
+        }
+        definition(name).filter(found -> !found.pattern().equals(pattern)).ifPresent(other -> {
+            throw new ReckonException(
+                    USAGE,
+                    "The namespace %s exists, with the pattern '%s'. Drop it first, or use another name."
+                            .formatted(name, other.pattern()));
+        });
+    }
+
+    /** Returns whether it existed. No run is touched. */
+    public boolean drop(String name) {
+        ledger.requireOwnWarehouse();
+        if (!names().contains(name)) {
+            return false;
+        }
+        Optional<HistoryLog> log = unlessDamaged(name);
+        definitions.delete(name);
+        logs.keySet().removeIf(namespace -> namespace.name().equals(name));
+        log.ifPresent(HistoryLog::deleteAll);
+        return true;
+    }
+
+    private Optional<HistoryLog> unlessDamaged(String name) {
+        try {
+            return find(name);
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** Gives each namespace a snapshot of what is published now. One that fails hides no other. */
+    public List<NamespaceStatus> refresh() {
+        return names().stream().flatMap(name -> refresh(name).stream()).toList();
+    }
+
+    private Optional<NamespaceStatus> refresh(String name) {
+        Optional<HistoryLog> found = Optional.empty();
+        try {
+            found = find(name);
+            return found.map(log -> NamespaceStatus.of(log.namespace(), log.current()));
+        } catch (ReckonException e) {
+            String pattern = found.map(log -> log.namespace().pattern()).orElse("");
+            return Optional.of(NamespaceStatus.failing(name, pattern, e.getMessage()));
+        }
+    }
+
+    /** Deletes the metadata of expired snapshots. */
+    public void sweep() {
+        logs.values().forEach(HistoryLog::sweep);
+    }
+
+    List<String> names() {
+        return Lists.filter(definitions.names(""), Namespace::isName);
+    }
+
+    Optional<HistoryLog> find(String name) {
+        return definition(name)
+                .map(namespace ->
+                        logs.computeIfAbsent(namespace, _ -> new HistoryLog(namespace, warehouse, address, ledger)));
+    }
+
+    private Optional<Namespace> definition(String name) {
+        return Namespace.isName(name)
+                ? definitions.parse(
+                        name,
+                        in -> Namespace.FORMAT.unpack(in.readAllBytes(), Namespace.class, definitions.locationOf(name)))
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,151 @@
+package reckon.iceberg.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.ToLongFunction;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types.StructType;
+import reckon.plan.Json;
+import reckon.plan.Lists;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The metadata of one table, as the REST catalog hands it out. The library's own builder would choose the ids and
+ * times, which all tables of a namespace must share.
+ */
+final class ServedTable {
+    /** An insert writes its files here before it is refused, and a search for orphans deletes what it finds here. */
+    private static final String NOWHERE = "file:///dev/null/read-only";
+
+    private final HistoryLog log;
+    private final History history;
+    private final String table;
+    private final Fields fields;
+    private final ObjectNode metadata = Json.TEXT.createObjectNode();
+    private final List<StructType> schemas = new ArrayList<>();
+
+    private ServedTable(HistoryLog log, History history, String table) {
+        this.log = log;
+        this.history = history;
+        this.table = table;
+        fields = new Fields(history, table);
+    }
+
+    /** Throws {@link RefusedTable}. */
+    static ObjectNode load(HistoryLog log, History history, String table) {
+        return new ServedTable(log, history, table).load();
+    }
+
+    private ObjectNode load() {
+        History.Snapshot current = history.current();
+        Schema schema = fields.schemaOf(history.sharesOf(table, current));
+        String identity = log.namespace().folder() + "/" + table;
+        metadata.put("format-version", Manifests.FORMAT_VERSION)
+                .put(
+                        "table-uuid",
+                        UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString())
+                .put("location", NOWHERE)
+                .put("current-snapshot-id", current.id())
+                .put("last-sequence-number", current.id())
+                .put("last-updated-ms", current.id())
+                .put("last-column-id", fields.lastId())
+                .put("default-spec-id", Manifests.BY_RUN.specId())
+                .put("last-partition-id", Manifests.BY_RUN.fields().getLast().fieldId())
+                .put("default-sort-order-id", SortOrder.unsorted().orderId());
+        append("partition-specs", PartitionSpecParser.toJson(Manifests.BY_RUN));
+        append("sort-orders", SortOrderParser.toJson(SortOrder.unsorted()));
+        metadata.putObject("properties")
+                .put(TableProperties.GC_ENABLED, "false")
+                .put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(fields.mapping()));
+        addRef("main", "branch", current);
+        for (History.Snapshot snapshot : history.snapshots()) {
+            if (!addIfReadable(snapshot, schema)) {
+                // A reader that asks for a time in the gap must not get the snapshot before it.
+                metadata.putArray("snapshot-log");
+            }
+        }
+        metadata.put("current-schema-id", idOf(schema));
+        // Java's readers refresh only when this changes, and Spark's lists of snapshots need a file that exists.
+        return Json.TEXT
+                .createObjectNode()
+                .put("metadata-location", listOf(current))
+                .set("metadata", metadata);
+    }
+
+    private boolean addIfReadable(History.Snapshot snapshot, Schema current) {
+        List<History.Share> shares = history.sharesOf(table, snapshot);
+        Schema schema;
+        try {
+            schema = fields.schemaOf(shares);
+        } catch (RefusedTable e) {
+            return false;
+        }
+        if (shares.isEmpty() || !Fields.evolves(schema, current)) {
+            return false;
+        }
+        ObjectNode entry = metadata.withArrayProperty("snapshots")
+                .addObject()
+                .put("snapshot-id", snapshot.id())
+                .put("timestamp-ms", snapshot.id());
+        metadata.withArrayProperty("snapshot-log").add(entry.deepCopy());
+        entry.put("sequence-number", snapshot.id())
+                .put("schema-id", idOf(schema))
+                .put("manifest-list", listOf(snapshot))
+                .set("summary", summaryOf(snapshot, shares));
+        if (snapshot.parentId() != null) {
+            entry.put("parent-snapshot-id", snapshot.parentId());
+        }
+        if (snapshot.tag() != null) {
+            addRef(snapshot.tag(), "tag", snapshot);
+        }
+        return true;
+    }
+
+    private static ObjectNode summaryOf(History.Snapshot snapshot, List<History.Share> shares) {
+        List<History.Share> added = Lists.filter(shares, share -> share.run().addedBy() == snapshot.id());
+        return Json.TEXT
+                .createObjectNode()
+                .put("operation", snapshot.parentId() == null ? DataOperations.OVERWRITE : DataOperations.APPEND)
+                .put(SnapshotSummary.ADDED_FILES_PROP, sum(added, History.Part::files))
+                .put(SnapshotSummary.ADDED_RECORDS_PROP, sum(added, History.Part::rows))
+                .put(SnapshotSummary.TOTAL_DATA_FILES_PROP, sum(shares, History.Part::files))
+                .put(SnapshotSummary.TOTAL_RECORDS_PROP, sum(shares, History.Part::rows))
+                .put(SnapshotSummary.TOTAL_FILE_SIZE_PROP, sum(shares, History.Part::bytes));
+    }
+
+    private static String sum(List<History.Share> shares, ToLongFunction<History.Part> figure) {
+        return Long.toString(
+                shares.stream().map(History.Share::part).mapToLong(figure).sum());
+    }
+
+    private void addRef(String name, String type, History.Snapshot snapshot) {
+        metadata.withObjectProperty("refs").putObject(name).put("type", type).put("snapshot-id", snapshot.id());
+    }
+
+    private int idOf(Schema schema) {
+        if (!schemas.contains(schema.asStruct())) {
+            append("schemas", SchemaParser.toJson(new Schema(schemas.size(), schema.columns())));
+            schemas.add(schema.asStruct());
+        }
+        return schemas.indexOf(schema.asStruct());
+    }
+
+    private void append(String list, String json) {
+        metadata.withArrayProperty(list).add(Json.TEXT.readTree(json));
+    }
+
+    private String listOf(History.Snapshot snapshot) {
+        return Manifests.uriOf(log.manifests().locationOf(Manifests.listName(snapshot, table)));
+    }
+}

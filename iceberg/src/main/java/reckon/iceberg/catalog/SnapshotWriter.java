@@ -1,0 +1,88 @@
+package reckon.iceberg.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.input.Parallel;
+import reckon.input.PublishedColumns;
+import reckon.input.PublishedFile;
+import reckon.plan.Lists;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.warehouse.Records;
+import reckon.warehouse.Warehouse;
+
+/**
+ * Writes the Avro files of one new snapshot, from the manifests and footers of the runs that it adds.
+ *
+ * @param prefix of their names, which no other try has
+ */
+record SnapshotWriter(Warehouse warehouse, String address, Records folder, long id, String prefix) {
+    private static final int AT_ONCE = 16;
+
+    private record Table(History.TableLayout layout, List<OutputFile> files) {}
+
+    private record NewRun(String id, String key, List<Table> tables) {}
+
+    /** Everything is read first, so a run that is missing leaves no files behind. */
+    History write(History before, Ledger.Moment moment) {
+        Set<String> standing = before.standing();
+        List<Map.Entry<String, String>> unseen =
+                Lists.filter(List.copyOf(moment.shown().entrySet()), run -> !standing.contains(run.getKey()));
+        List<NewRun> runs;
+        try (PublishedColumns columns = new PublishedColumns(address)) {
+            runs = Parallel.map(unseen, AT_ONCE, run -> read(run.getKey(), run.getValue(), columns));
+        }
+        List<History.TableLayout> layouts = Stream.concat(
+                        before.layouts().stream(),
+                        runs.stream().flatMap(run -> run.tables.stream()).map(Table::layout))
+                .distinct()
+                .toList();
+        History after =
+                before.after(moment, id, prefix, Parallel.map(runs, AT_ONCE, run -> add(run, layouts)), layouts);
+        var _ = Parallel.map(
+                List.copyOf(after.tables().keySet()),
+                AT_ONCE,
+                table -> folder.create(
+                        Manifests.listName(after.current(), table),
+                        Manifests.list(after.sharesOf(table, after.current()), folder)));
+        return after;
+    }
+
+    /** All files of one table of a run have the same columns. */
+    private NewRun read(String runId, String key, PublishedColumns columns) {
+        List<Table> tables = new ArrayList<>();
+        for (List<PublishedFile> files : Lists.grouped(
+                PublishedFile.allOf(warehouse, key, runId),
+                file -> file.written().table())) {
+            PublishedFile first = files.getFirst();
+            tables.add(new Table(
+                    new History.TableLayout(first.written().table(), columns.of(first)),
+                    Lists.filter(Lists.map(files, PublishedFile::written), file -> file.rows() > 0)));
+        }
+        return new NewRun(runId, key, tables);
+    }
+
+    private History.Member add(NewRun run, List<History.TableLayout> layouts) {
+        SortedMap<String, History.Part> parts = new TreeMap<>();
+        for (Table table : run.tables) {
+            String folded = History.fold(table.layout.table());
+            String name = Manifests.manifestName(prefix, run.id, folded);
+            byte[] manifest = Manifests.manifest(run.key, id, table.files);
+            var _ = folder.create(name, manifest);
+            parts.put(
+                    folded,
+                    new History.Part(
+                            layouts.indexOf(table.layout),
+                            table.files.size(),
+                            table.files.stream().mapToLong(OutputFile::rows).sum(),
+                            table.files.stream().mapToLong(OutputFile::bytes).sum(),
+                            name,
+                            manifest.length));
+        }
+        return new History.Member(run.id, run.key, id, History.Member.NEVER, parts);
+    }
+}

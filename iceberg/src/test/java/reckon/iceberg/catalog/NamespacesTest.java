@@ -1,0 +1,184 @@
+package reckon.iceberg.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import reckon.plan.Json;
+import reckon.warehouse.Warehouse;
+
+class NamespacesTest {
+    private final Books books = new Books();
+    private Path warehouse;
+    private Namespaces namespaces;
+
+    @BeforeEach
+    void create(@TempDir Path folder) {
+        warehouse = folder.resolve("warehouse");
+        namespaces = newLeader();
+        namespaces.create("billing", "night-*");
+    }
+
+    private Namespaces newLeader() {
+        return new Namespaces(Warehouse.open(warehouse.toString()), warehouse.toString(), books);
+    }
+
+    private RestCatalog.Answer answer(Namespaces leader, String namespace) {
+        return new RestCatalog(leader, warehouse.toString()).table(namespace, "t");
+    }
+
+    private TableMetadata load(Namespaces leader) {
+        RestCatalog.Answer answer = answer(leader, "billing");
+        assertThat(answer.status()).as("%s", answer).isEqualTo(200);
+        return TableMetadataParser.fromJson(
+                Json.TEXT.valueToTree(answer.body()).path("metadata").toString());
+    }
+
+    private TableMetadata publish(String key, String select) {
+        books.publish(warehouse, key, select);
+        return load(namespaces);
+    }
+
+    private int metadataFiles() {
+        return FileUtils.listFiles(warehouse.resolve(".reckon/iceberg").toFile(), null, true)
+                .size();
+    }
+
+    @Test
+    void aRetirementExpiresExactlyTheSnapshotsThatHoldTheRun() {
+        publish("night-1", "1 AS v");
+        publish("night-2", "2 AS v");
+        books.shown.remove("night-2");
+        assertThat(publish("fix", "3 AS v").snapshots())
+                .extracting(Snapshot::operation)
+                .containsExactly("overwrite", "append", "overwrite");
+        books.retire("night-2");
+        assertThat(load(namespaces).refs()).containsOnlyKeys("main", "after-night-1", "after-fix");
+        assertThat(answer(namespaces, "billing@after-night-2").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aColumnKeepsItsIdWhenTheRunsThatBroughtItAreGone() {
+        int id = publish("night-1", "1 AS a, 2 AS v").schema().findField("v").fieldId();
+        books.retire("night-1");
+        assertThat(publish("night-2", "2 AS V, 1 AS b").schema().findField("V").fieldId())
+                .isEqualTo(id);
+    }
+
+    @Test
+    void aRefusedTableIsServedAgainOnceItsRunIsReplaced() {
+        publish("night-1", "1.25::DECIMAL(9,2) AS v");
+        books.publish(warehouse, "night-2", "1.25::DECIMAL(9,4) AS v");
+        assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("column v", "night-2", "DECIMAL(9,2)");
+        books.shown.remove("night-1");
+        TableMetadata cured = publish("fix", "1.25::DECIMAL(9,4) AS v");
+        // A reader would bind its filter on the first snapshot to the present scale.
+        assertThat(cured.refs()).containsOnlyKeys("main", "after-fix");
+        assertThat(answer(namespaces, "billing@after-night-1").status()).isEqualTo(200);
+    }
+
+    @Test
+    void refusesTheTypesOfEarlierReleasesAndAmbiguousNames() {
+        for (String select : List.of(
+                "NULL::TIMESTAMP_MS AS v", "INTERVAL 1 DAY AS v", "NULL::TIMETZ AS v", "{'a': 1} AS v, 2 AS \"v.a\"")) {
+            books.shown.clear();
+            books.publish(warehouse, "night-" + books.kept.size(), select);
+            assertThat(answer(namespaces, "billing").status()).as(select).isEqualTo(422);
+        }
+    }
+
+    @Test
+    void aLeaderThatWakesBringsNoOlderSnapshot() {
+        publish("night-1", "1 AS v");
+        books.beforeWriting = () -> {
+            Namespaces successor = newLeader();
+            for (int night = 3; night <= 6; night++) {
+                books.publish(warehouse, "night-" + night, "1 AS v");
+                load(successor);
+                successor.sweep();
+            }
+        };
+        assertThat(publish("night-2", "1 AS v").currentSnapshot().summary()).containsEntry("total-records", "6");
+        namespaces.sweep();
+        assertThat(load(newLeader()).snapshots())
+                .hasSize(5)
+                .allMatch(snapshot -> Files.exists(Path.of(URI.create(snapshot.manifestListLocation()))));
+        assertThat(metadataFiles())
+                .as("two versions, six manifests and five lists")
+                .isEqualTo(13);
+    }
+
+    @Test
+    void keepsTheLatestSnapshotsAndDeletesTheFilesOfTheOthers() {
+        int nights = History.KEPT_SNAPSHOTS + 5;
+        for (int night = 0; night < nights; night++) {
+            publish("night-" + night, "1 AS v");
+        }
+        namespaces.sweep();
+        assertThat(load(namespaces).snapshots()).hasSize(History.KEPT_SNAPSHOTS);
+        assertThat(metadataFiles()).isEqualTo(2 + nights + History.KEPT_SNAPSHOTS + 1);
+        assertThat(namespaces.drop("billing")).isTrue();
+        assertThat(metadataFiles()).isZero();
+    }
+
+    @Test
+    void metadataIsMadeAgainOnceItIsDeletedOrTheWarehouseHasMoved() throws IOException {
+        TableMetadata first = publish("night-1", "1 AS v");
+        FileUtils.deleteDirectory(warehouse.resolve(".reckon/iceberg").toFile());
+        TableMetadata again = load(namespaces);
+        assertThat(again.uuid()).isEqualTo(first.uuid());
+        assertThat(again.currentSnapshot().snapshotId())
+                .isGreaterThan(first.currentSnapshot().snapshotId());
+
+        warehouse = Files.move(warehouse, warehouse.resolveSibling("moved"));
+        assertThat(Path.of(URI.create(load(newLeader()).currentSnapshot().manifestListLocation())))
+                .startsWith(warehouse)
+                .exists();
+        assertThat(load(newLeader()).snapshots()).hasSize(1).doesNotContain(again.currentSnapshot());
+    }
+
+    @Test
+    void aMissingRunIsNamedAndNotLeftOut() throws IOException {
+        publish("night-1", "1 AS v");
+        books.publish(warehouse, "night-2", "1 AS v");
+        FileUtils.deleteDirectory(warehouse.resolve("night-2").toFile());
+        assertThatThrownBy(() -> load(namespaces)).hasMessageContaining("night-2");
+        assertThat(namespaces.refresh().getFirst().problem()).contains("night-2", "missing");
+        books.retire("night-2");
+        assertThat(namespaces.refresh().getFirst().tables()).containsExactly("t");
+    }
+
+    @Test
+    void aNameHasOnePattern() {
+        namespaces.create("billing", "night-*");
+        assertThatThrownBy(() -> namespaces.create("billing", "*")).hasMessageContaining("'night-*'");
+        assertThatThrownBy(() -> namespaces.create("Billing 2", "*")).hasMessageContaining("a-z");
+        assertThat(answer(namespaces, "billing\u001ft").status()).isEqualTo(404);
+    }
+
+    @Test
+    void readsTheSamplesOfFormat1() throws IOException {
+        Path samples = Path.of("src/test/resources/format-1");
+        Namespace namespace =
+                Namespace.FORMAT.unpack(Files.readAllBytes(samples.resolve("namespace")), Namespace.class, "");
+        History history = History.FORMAT.unpack(Files.readAllBytes(samples.resolve("history")), History.class, "");
+        assertThat(namespace.pattern()).isEqualTo("night-*");
+        assertThat(history.standing()).containsOnly("night-1", "fix");
+        assertThat(new Fields(history, "t")
+                        .schemaOf(history.sharesOf("t", history.current()))
+                        .findField(6)
+                        .name())
+                .isEqualTo("w");
+    }
+}

@@ -1,0 +1,66 @@
+package reckon.input;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import reckon.parquet.Footer;
+import reckon.parquet.ParquetColumn;
+import reckon.parquet.Trailer;
+import reckon.plan.Lists;
+import reckon.plan.Type;
+import reckon.sql.Sql;
+import reckon.sql.Types;
+
+/** Reads which columns a published file has, in the types in which it stores them. Any thread may call. */
+public final class PublishedColumns implements AutoCloseable {
+    private final Store store;
+    private final Database database = new Database(List.of(Scratch.FOLDER));
+    private final Map<ByteBuffer, Type> bySchema = new ConcurrentHashMap<>();
+
+    public PublishedColumns(String warehouse) {
+        store = Store.at(warehouse, true);
+    }
+
+    /** A row of the file, as a STRUCT. */
+    public Type of(PublishedFile file) {
+        Footer footer = Failures.reading(file.path(), () -> {
+            try (OpenFile open = store.open(file.entryIn(store))) {
+                return Footer.parse(Footer.bytesOf(open), 0);
+            }
+        });
+        return bySchema.computeIfAbsent(footer.schema(), _ -> rowOf(footer));
+    }
+
+    private Type rowOf(Footer footer) {
+        List<Type> types = new ArrayList<>();
+        for (ParquetColumn column : footer.columns()) {
+            ParquetColumn.Flat flat = column.flat();
+            if (flat == null) {
+                types.add(described(footer, types.size()));
+            } else {
+                boolean inMillis = flat.stored() == ParquetColumn.Stored.MILLISECONDS;
+                types.add(inMillis ? Type.of(Type.Kind.TIMESTAMP_MS) : flat.type());
+            }
+        }
+        return Types.struct(Lists.map(footer.columns(), ParquetColumn::name), types);
+    }
+
+    private Type described(Footer footer, int position) {
+        Path empty = Scratch.write(Scratch.newPath(".parquet"), Trailer.emptyFile(footer.schema()));
+        try {
+            String query = "DESCRIBE FROM read_parquet(%s, hive_partitioning = false)"
+                    .formatted(Sql.literal(Glob.escape(empty.toString())));
+            return database.type(database.rows(query).get(position).get(1));
+        } finally {
+            Scratch.delete(empty);
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+    }
+}
