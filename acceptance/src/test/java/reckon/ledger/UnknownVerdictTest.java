@@ -1,6 +1,7 @@
 package reckon.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,14 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.Test;
-import reckon.acceptance.known.ExpectedToFail;
 
 /**
  * The stored log of release 0.3.0, as if its leader had died at the commit of a night that 0.4.0 judges otherwise, and the
@@ -26,37 +25,24 @@ class UnknownVerdictTest {
     private static final int HEADER_BYTES = 17;
 
     @Test
-    void aCommitWhoseOutcomeNothingShowsLeavesNoGapAtTheUpgrade() throws IOException {
+    void aCommitWhoseOutcomeNothingShowsRefusesTheUpgrade() throws IOException {
         Replica replica = new Replica();
         String last = "";
-        LedgerView upgraded = null;
+
         for (LogEntryProto entry : entries()) {
             ByteBuffer bytes = entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer();
             replica.apply(entry.getIndex(), entry.getTerm(), bytes);
             FormerCommand command = commandOf(entry);
             last = command instanceof FormerCommand.Admit admit ? admit.key() : last;
             if (last.equals("feb-01") && command instanceof FormerCommand.Publish) {
-                upgraded = upgrade(replica);
+
                 break;
             }
         }
-        assertThat(upgraded).isNotNull();
-        assertThat(upgraded.run("feb-01").orElseThrow().result().error()).contains("are given to no run");
-        long end = upgraded.series().getOrDefault("INV", 0L);
-        long used = upgraded.runs().stream()
-                .flatMap(run -> Stream.ofNullable(run.result().drawn().get("INV")))
-                .mapToLong(numbers -> numbers.last())
-                .max()
-                .orElseThrow();
-        ExpectedToFail.because(
-                "the run fails, and its numbers stay used, since a client may have seen them",
-                () -> assertThat(end).isEqualTo(used));
-    }
-
-    private static LedgerView upgrade(Replica replica) {
-        Proposal baseline = replica.formerLog().orElseThrow().baseline(1, (_, _, _) -> Witness.Trace.UNKNOWN);
-        baseline.entries(1).forEach(entry -> replica.apply(0, 1, ByteBuffer.wrap(entry)));
-        return replica.view();
+        FormerLog former = replica.formerLog().orElseThrow();
+        assertThatThrownBy(() -> former.baseline(1, (_, _, _) -> Witness.Trace.UNKNOWN))
+                .hasMessageContainingAll("'feb-01'", "Start that release again");
+        assertThat(replica.view().runs()).isEmpty();
     }
 
     private static FormerCommand commandOf(LogEntryProto entry) {

@@ -3,7 +3,9 @@ package reckon.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -116,6 +118,18 @@ final class CoordinatorCommand implements Callable<Integer> {
     int recover(
             @Option(names = "--accept-loss", description = "Go on although the warehouse is empty or an older copy.")
                     boolean acceptLoss,
+            @Option(
+                            names = "--publish",
+                            paramLabel = "KEY",
+                            description = "Publish this run, whose commit the warehouse lacks.")
+                    @Nullable
+                    List<String> publish,
+            @Option(
+                            names = "--discard",
+                            paramLabel = "KEY",
+                            description = "Let this run fail, whose commit the warehouse lacks.")
+                    @Nullable
+                    List<String> discard,
             @Mixin ClusterOptions cluster,
             @Mixin Printer printer)
             throws IOException {
@@ -125,7 +139,15 @@ final class CoordinatorCommand implements Callable<Integer> {
             if (!forceFirstThatAnswers(client) && await(client, state -> state == State.STARTED)) {
                 var _ = forceFirstThatAnswers(client);
             }
-            return client.post("/v1/coordinators/catch-up", Map.of("accept_loss", acceptLoss));
+            return client.post(
+                    "/v1/coordinators/catch-up",
+                    Map.of(
+                            "accept_loss",
+                            acceptLoss,
+                            "publish",
+                            Objects.requireNonNullElse(publish, List.of()),
+                            "discard",
+                            Objects.requireNonNullElse(discard, List.of())));
         });
         printer.print(
                 answer,

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,13 @@ final class PlanningOptions {
     @Nullable
     String replaces;
 
+    @Option(
+            names = "--last-seen",
+            paramLabel = "SERIES=N",
+            description =
+                    "Refuse the run if the series stands before N, as it does after an older backup was restored.")
+    Map<String, Long> lastSeen = new TreeMap<>();
+
     /** Plans in this process, for a cluster that need not exist. Earlier runs are those of the user's own cluster. */
     <T> T here(PlanOptions.Cluster cluster, Function<Planning, T> work) throws IOException {
         return here(LocalCluster.ofUser().warehouse(), cluster, work);
@@ -118,6 +126,7 @@ final class PlanningOptions {
                 replaces,
                 expect == null ? List.of() : ExpectedList.read(expect),
                 maxRejects,
-                waivers.allowDuplicates());
+                waivers.allowDuplicates(),
+                new TreeMap<>(lastSeen));
     }
 }

@@ -20,9 +20,27 @@ final class SeriesCommand {
             @Mixin ClusterOptions cluster,
             @Mixin Printer printer)
             throws IOException {
+        return move(name, "", last, cluster, printer);
+    }
+
+    @Command(
+            name = "advance",
+            description =
+                    "Passes over numbers that were given out after a restored backup was taken. Refused while a run is numbering.")
+    int advance(
+            @Parameters(paramLabel = "NAME", description = "The series.") String name,
+            @Parameters(paramLabel = "LAST", description = "The last number that was given out.") long last,
+            @Mixin ClusterOptions cluster,
+            @Mixin Printer printer)
+            throws IOException {
+        return move(name, "/advance", last, cluster, printer);
+    }
+
+    private static int move(String name, String action, long last, ClusterOptions cluster, Printer printer)
+            throws IOException {
         Map<String, Object> start = Map.of("last", last);
         JsonNode started = cluster.with(
-                ClusterOptions.PATIENCE, client -> client.post("/v1/series/" + Client.encode(name), start));
+                ClusterOptions.PATIENCE, client -> client.post("/v1/series/" + Client.encode(name) + action, start));
         printer.print(started, () -> name + " continues after " + last + ".");
         return Main.DONE;
     }

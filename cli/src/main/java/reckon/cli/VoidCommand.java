@@ -6,8 +6,7 @@ import tools.jackson.databind.JsonNode;
 
 @Command(
         name = "void",
-        description =
-                "Gives up a committed run that cannot become visible. Its numbers stay used, and are on record as void.")
+        description = "Gives up a committed run that cannot become visible. The next run gets its numbers.")
 final class VoidCommand extends KeyCommand {
     @Override
     public Integer call() throws IOException {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
@@ -73,7 +74,10 @@ public sealed interface Command {
      *
      * @param ticket names the submission
      */
-    record Submit(String ticket, Admit admit) implements Command {}
+    record Submit(String ticket, Admit admit) implements Command {
+        /** Begins the name of a submission whose client gave no ticket, and which may so be a repeat of any other. */
+        public static final String NO_TICKET = "none-";
+    }
 
     /**
      * Gives a queued run a plan for what {@code published/} shows now, or one that is being made again a plan of this
@@ -151,7 +155,7 @@ public sealed interface Command {
     }
 
     /**
-     * Notes that a committed run is visible. No client needs to wait for it. Answered by {@link Reply.Changed}.
+     * Notes that a committed run is visible, and moves its series on. Answered by {@link Reply.Changed}.
      *
      * @param mark where the warehouse's logbook stood then
      */
@@ -163,8 +167,18 @@ public sealed interface Command {
      */
     record MakeAgain(String runId, long term, int execution) implements Step {}
 
-    /** Notes that the warehouse has recorded a committed run as void. Answered by {@link Reply.Changed}. */
-    record MarkVoid(String runId, WarehouseMark mark) implements Command {}
+    /**
+     * Notes that the warehouse has recorded a committed run as void. Answered by {@link Reply.Changed}.
+     *
+     * @param keepsNumbers whether someone may have seen them
+     */
+    record MarkVoid(String runId, WarehouseMark mark, boolean keepsNumbers) implements Command {}
+
+    /** Learns a run that another ledger committed and never made visible. If it is news, every unfinished run fails. */
+    record Await(Publication publication) implements Command {}
+
+    /** Fails a run whose commit a recovery has found in no other place than this log. Answered by {@link Reply.Changed}. */
+    record Discard(String runId) implements Command {}
 
     /**
      * Notes that this ledger has taken a warehouse over.
@@ -192,6 +206,9 @@ public sealed interface Command {
 
     /** Continues a series from an older system. */
     record StartSeries(String name, long last) implements Command {}
+
+    /** Passes over numbers that were given out after the backup from which the cluster was restored. */
+    record AdvanceSeries(String name, long last) implements Command {}
 
     /** Once it is applied, a local read sees everything that was committed before it was submitted. */
     record NoOp() implements Command {}

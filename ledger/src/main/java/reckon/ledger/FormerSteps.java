@@ -125,10 +125,6 @@ record FormerSteps(Book book, FormerRuns runs, FormerVerdicts verdicts) {
                         Run.Result.failure(error, "").error()));
                 fail(run, error, publish.summary());
             }
-            case Verdict.Unknown(String error) -> {
-                drawn.forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
-                fail(run, error, publish.summary());
-            }
         }
     }
 

@@ -1,7 +1,5 @@
 package reckon.ledger;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import java.util.SortedMap;
 import java.util.stream.Stream;
 import reckon.ledger.FormerLog.Entry;
 import reckon.plan.Receipt.Numbers;
+import reckon.plan.ReckonException;
 import reckon.plan.night.Night;
 
 /**
@@ -27,9 +26,6 @@ record FormerVerdicts(Book book, FormerRuns runs, FormerTwins twins, Witness wit
         record Committed() implements Verdict {}
 
         record Refused(String error) implements Verdict {}
-
-        /** Someone may have seen its numbers, and it may be a second bill. */
-        record Unknown(String error) implements Verdict {}
     }
 
     /** @param run with the night that it was to be committed with */
@@ -49,7 +45,7 @@ record FormerVerdicts(Book book, FormerRuns runs, FormerTwins twins, Witness wit
                         .map(_ -> COMMITTED))
                 .or(() -> byWarehouse(run, night, later))
                 .or(() -> twins.wasRefused(run, drawn.keySet(), commit).map(refused -> refused ? REFUSED : COMMITTED))
-                .orElseGet(() -> unknown(drawn));
+                .orElseThrow(() -> unknown(run));
     }
 
     static boolean reachedWarehouse(Run run, List<Entry> later) {
@@ -149,14 +145,14 @@ record FormerVerdicts(Book book, FormerRuns runs, FormerTwins twins, Witness wit
                                 .equals(run.key()));
     }
 
-    private static Verdict unknown(SortedMap<String, Numbers> drawn) {
-        return new Verdict.Unknown("The release before the upgrade left no record of whether it committed this run or"
-                + " refused it as a second bill. It has published nothing; submit it again."
-                + drawn.entrySet().stream()
-                        .map(draw -> " Numbers %d to %d of series '%s' are given to no run."
-                                .formatted(
-                                        draw.getValue().first(), draw.getValue().last(), draw.getKey()))
-                        .collect(joining()));
+    /** Someone may have seen its numbers, and it may be a second bill. Only its own release's rules can tell. */
+    private static ReckonException unknown(Run run) {
+        return new ReckonException(
+                ReckonException.Kind.DATA,
+                ("Nothing shows whether the earlier release committed run '%s' or refused it as a second bill. The ledger is"
+                                + " unchanged. Start that release again, and upgrade once it has published this run or a"
+                                + " later one that draws numbers.")
+                        .formatted(run.key()));
     }
 
     private static Stream<FormerCommand> commandsOf(Run run, List<Entry> later) {

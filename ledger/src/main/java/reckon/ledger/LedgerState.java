@@ -2,9 +2,9 @@ package reckon.ledger;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
+import reckon.plan.Publication;
 import reckon.plan.Receipt;
 
 /**
@@ -63,12 +63,15 @@ public final class LedgerState {
             case Command.Step step -> steps.apply(step, term, entries);
             case Command.Cancel cancel -> cancel(cancel.key(), cancel.tickets());
             case Command.MarkPublished mark -> unpublished.markPublished(mark.runId(), mark.mark());
-            case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark());
+            case Command.MarkVoid mark -> unpublished.markVoid(mark.runId(), mark.mark(), mark.keepsNumbers());
+            case Command.Await await -> await(await.publication());
+            case Command.Discard discard -> unpublished.discard(discard.runId());
             case Command.Amend amend -> amend(amend);
             case Command.Bind bind -> bind(bind);
             case Command.Retire retire -> retirements.retire(retire.key(), retire.forget());
             case Command.MarkRetired mark -> retirements.markRetired(mark.runId());
-            case Command.StartSeries start -> startSeries(start.name(), start.last());
+            case Command.StartSeries start -> new SeriesMoves(book).start(start.name(), start.last());
+            case Command.AdvanceSeries advance -> new SeriesMoves(book).advance(advance.name(), advance.last());
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
             case Command.NoOp _ -> new Reply.Done();
@@ -79,6 +82,9 @@ public final class LedgerState {
 
     private Reply refuse(Command.Refuse refuse, int entries) {
         String ticket = refuse.ticket();
+        if (ticket != null && tickets.meetsCancellation(ticket, refuse.refusal().key())) {
+            return new Reply.Done();
+        }
         if (ticket != null) {
             tickets.end(ticket, refuse.refusal().error(), refuse.mistake());
         }
@@ -109,37 +115,23 @@ public final class LedgerState {
         return new Reply.Done();
     }
 
-    private Reply startSeries(String name, long last) {
-        Long standing = book.series().get(name);
-        // Its client may not have heard the answer.
-        if (standing != null && standing == last) {
-            return new Reply.Done();
-        }
-        if (standing != null) {
-            return new Refused(Reason.SERIES_EXISTS, "Series '%s' already exists, at %d".formatted(name, standing));
-        }
-        if (last < 0) {
-            return new Refused(Reason.INVALID, "A series cannot start below 0");
-        }
-        Optional<Run> numbering =
-                book.undecided().stream().filter(Run::drawsNumbers).findFirst();
-        if (numbering.isPresent()) {
-            return new Refused(
-                    Reason.SERIES_BUSY,
-                    "Run '%s' is numbering. Start the series when it has ended."
-                            .formatted(numbering.get().key()));
-        }
-        book.advanceSeries(name, last);
-        return new Reply.Done();
+    private Reply await(Publication publication) {
+        var _ = failOpenRunsAtNews(List.of(publication.receipt()));
+        return unpublished.await(publication);
     }
 
-    private Reply catchUp(List<Receipt> receipts) {
+    /** Returns the receipts that are news. */
+    private List<Receipt> failOpenRunsAtNews(List<Receipt> receipts) {
         List<Receipt> unknown = book.unknownOf(receipts);
         if (!unknown.isEmpty()) {
             // They were admitted without knowing of these keys, inputs and numbers.
             book.undecided().forEach(run -> steps.fail(run, "The ledger was recovered from its warehouse", ""));
         }
-        unknown.stream()
+        return unknown;
+    }
+
+    private Reply catchUp(List<Receipt> receipts) {
+        failOpenRunsAtNews(receipts).stream()
                 .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
                         .thenComparing(Receipt::runId)
                         .thenComparing(Receipt::retention))

@@ -3,6 +3,7 @@ package reckon.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
@@ -75,8 +76,16 @@ public interface LedgerView {
     /** The committed runs whose files are being made again. */
     List<Run> remaking();
 
-    /** The last number of every series. */
+    /** The last number of every series that may have been shown. */
     SortedMap<String, Long> series();
+
+    /** Where the series will stand once the committed runs are visible. */
+    default SortedMap<String, Long> committedSeries() {
+        SortedMap<String, Long> ends = new TreeMap<>(series());
+        unpublished()
+                .forEach(run -> run.receipt().seriesEnds().forEach((name, end) -> ends.merge(name, end, Math::max)));
+        return ends;
+    }
 
     /** The receipts of runs that this ledger never committed, or never retired. While there are any, nothing may be admitted. */
     List<Receipt> unknownOf(List<Receipt> receipts);

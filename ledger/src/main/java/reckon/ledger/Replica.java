@@ -22,7 +22,7 @@ public final class Replica {
     public static final int PART_BYTES = 1 << 20;
 
     public static final int MAX_PARTS = 128;
-    private static final int FIRST_FORMAT_OF_DECISIONS = 3;
+    public static final int FIRST_FORMAT_OF_DECISIONS = 3;
 
     /**
      * @param submission the number that its proposer gave it

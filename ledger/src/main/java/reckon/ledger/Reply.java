@@ -38,7 +38,7 @@ public sealed interface Reply {
         public static Refused isVoid(String key) {
             return new Refused(
                     Reason.KEY_TAKEN,
-                    "Run '%s' is void: it billed nothing, and its key and numbers stay used. Submit the night under a new key."
+                    "Run '%s' is void: it billed nothing, and its key stays used. Submit the night under a new key."
                             .formatted(key));
         }
 

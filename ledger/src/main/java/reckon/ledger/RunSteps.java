@@ -140,9 +140,10 @@ final class RunSteps {
     }
 
     private Reply commit(Run run, Run.Result result, Command.Publish publish) {
-        result.drawn().forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
+        SortedMap<String, Long> ends = new TreeMap<>(book.series());
+        result.drawn().forEach((name, numbers) -> ends.put(name, numbers.last()));
         Run committed = run.in(State.COMMITTED, result);
-        Receipt receipt = committed.receipt(book.ledgerId(), book.appliedIndex(), book.series());
+        Receipt receipt = committed.receipt(book.ledgerId(), book.appliedIndex(), ends);
         book.awaitPublication(new Publication(receipt, List.copyOf(publish.files())));
         // The entry that will mark it published is counted now, since its client does not wait for that one.
         return new Reply.Changed(book.put(committed.plus(1, 1)));

@@ -26,7 +26,18 @@ record Tickets(Book book) {
         }
     }
 
+    /** Without a ticket, a new submission cannot be told from the next poll of the one that was cancelled. */
+    boolean meetsCancellation(String ticket, String key) {
+        return ticket.startsWith(Command.Submit.NO_TICKET)
+                && book.run(key)
+                        .filter(run -> run.result().error().equals(LedgerState.CANCELLED))
+                        .isPresent();
+    }
+
     Optional<Reply> answerTo(String ticket, String key) {
+        if (meetsCancellation(ticket, key)) {
+            return Optional.of(new Refused(Reason.ENDED, LedgerState.CANCELLED));
+        }
         return book.ticket(ticket).flatMap(known -> {
             String error = known.error();
             if (error != null) {

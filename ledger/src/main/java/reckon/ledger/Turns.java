@@ -46,7 +46,7 @@ final class Turns {
         Indexes indexes = book.published().indexes();
         List<String> touched = indexes.touchedBy(run.profile());
         for (Run earlier : before(run)) {
-            if (run.drawsNumbers() && earlier.drawsNumbers() && earlier.state().isUndecided()) {
+            if (run.drawsNumbers() && earlier.drawsNumbers()) {
                 return Optional.of(new Obstacle(earlier, "which is numbering"));
             }
             if (!paths.isEmpty() && book.published().wouldChange(earlier, paths)) {

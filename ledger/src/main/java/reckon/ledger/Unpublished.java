@@ -15,7 +15,8 @@ import reckon.plan.WarehouseMark;
 
 /**
  * The rules for a run between its commit and its visibility. If its files are lost it is made again with the same
- * numbers, and failing that an operator can make it void. Its numbers are never freed.
+ * numbers, and failing that an operator can make it void. The series move only once it is visible, and no
+ * other run numbers until then, so a void run leaves no gap. A commit of release 0.8.0 or earlier has moved them already.
  */
 final class Unpublished {
     private final Book book;
@@ -31,10 +32,11 @@ final class Unpublished {
             return notCommitted(runId);
         }
         advanceTo(mark);
+        useNumbersOf(run);
         return new Reply.Changed(book.put(run.in(State.PUBLISHED, run.result())));
     }
 
-    Reply markVoid(String runId, WarehouseMark mark) {
+    Reply markVoid(String runId, WarehouseMark mark, boolean keepsNumbers) {
         Run run = book.runById(runId)
                 .filter(found -> found.state() == State.COMMITTED || found.state() == State.VOID)
                 .orElse(null);
@@ -42,7 +44,53 @@ final class Unpublished {
             return notCommitted(runId);
         }
         advanceTo(mark);
-        return new Reply.Changed(book.put(run.in(State.VOID, run.result()).with(Retention.VOID)));
+        Run.Result result = keepsNumbers
+                ? run.result()
+                : new Run.Result(new TreeMap<>(), run.result().summary(), "");
+        Run given = run.in(State.VOID, result).with(Retention.VOID);
+        useNumbersOf(given);
+        return new Reply.Changed(book.put(given));
+    }
+
+    private void useNumbersOf(Run run) {
+        run.result().drawn().forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
+    }
+
+    Reply await(Publication publication) {
+        if (!book.unknownOf(List.of(publication.receipt())).isEmpty()) {
+            Run run = Run.of(publication.receipt());
+            book.put(run.in(State.COMMITTED, run.result()));
+            book.awaitPublication(publication);
+        }
+        return new Reply.Done();
+    }
+
+    Reply discard(String runId) {
+        Run run = book.runById(runId)
+                .filter(found -> found.state() == State.COMMITTED)
+                .orElse(null);
+        if (run == null) {
+            return notCommitted(runId);
+        }
+        if (publicationOf(run).receipt().isCountedIn(book.series())) {
+            return new Refused(
+                    Reason.ALREADY_COMMITTED,
+                    ("Run '%s' has moved this ledger's series, which cannot move back. Stop all coordinators, start them"
+                                    + " with empty folders, and recover those. That loses no published run.")
+                            .formatted(run.key()));
+        }
+        return new Reply.Changed(book.put(run.in(
+                State.FAILED,
+                Run.Result.failure(
+                        "The ledger was recovered, and the operator discarded this run's commit",
+                        run.result().summary()))));
+    }
+
+    private Publication publicationOf(Run run) {
+        return book.unpublished().stream()
+                .filter(publication -> publication.receipt().runId().equals(run.id()))
+                .findFirst()
+                .orElseThrow();
     }
 
     Reply remake(Run run, int number) {
@@ -63,19 +111,16 @@ final class Unpublished {
         return new Reply.Changed(run);
     }
 
-    /** Only the files change, those of its claims too. Clients have seen the numbers. */
+    /** Only the files change, those of its claims too. A late write could still show the former ones. */
     Reply remade(Run run, Command.Publish publish) {
         SortedMap<String, Long> counts = new TreeMap<>();
         run.result().drawn().forEach((name, numbers) -> counts.put(name, numbers.last() - numbers.first() + 1));
         if (!counts.equals(publish.drawn())) {
             return failRemake(run, "It drew %s, and was committed with %s".formatted(publish.drawn(), counts));
         }
-        Publication lost = book.unpublished().stream()
-                .filter(publication -> publication.receipt().runId().equals(run.id()))
-                .findFirst()
-                .orElseThrow();
         RunProfile profile = run.profile().writtenAs(publish.files());
-        book.awaitPublication(new Publication(lost.receipt().with(profile), List.copyOf(publish.files())));
+        book.awaitPublication(
+                new Publication(publicationOf(run).receipt().with(profile), List.copyOf(publish.files())));
         book.noteRemake(run.id(), null);
         return new Reply.Changed(book.put(run.with(profile)));
     }

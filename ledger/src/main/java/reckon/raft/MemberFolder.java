@@ -73,11 +73,18 @@ final class MemberFolder {
                     ReckonException.Kind.USAGE,
                     "%s belongs to coordinator '%s', not '%s'".formatted(directory, label.id(), id));
         }
-        if (!label.equals(Label.of(id, label.founder()))) {
-            // An earlier release must stop here, and not at the first entry that it cannot read.
-            write(Label.of(id, label.founder()));
+        // The upgrade of a log of commands may be refused, and its own release must then still open it.
+        if (label.format() >= Replica.FIRST_FORMAT_OF_DECISIONS) {
+            claim(label);
         }
         return label;
+    }
+
+    /** An earlier release must stop at the label, and not at the first entry that it cannot read. */
+    void claim(Label label) throws IOException {
+        if (!label.equals(Label.of(id, label.founder()))) {
+            write(Label.of(id, label.founder()));
+        }
     }
 
     /** A damaged one is as good as none. That of a later format may have other fields. */

@@ -276,12 +276,18 @@ public final class ReplicatedLedger implements AutoCloseable {
     private boolean live(RaftNode current) throws InterruptedException {
         bornNanos = System.nanoTime();
         Joining joining = new Joining(current, links, known);
+        boolean isClaimed = false;
         try {
             while (current.isAlive() && joining.supersededBy().isEmpty() && !mustStartAgain(current)) {
                 Standing next =
                         leadership.obstacle().orElseGet(() -> links.explain(joining.step(leadership.isForced())));
                 stand(current.giveWayIfDiskHangs() && current.gate().isOpen() ? DISK_HANGS : next);
                 leadership.check(current);
+                if (!isClaimed && current.machine().read(LedgerView::appliedIndex) >= 0) {
+                    MemberFolder folder = new MemberFolder(config);
+                    folder.claim(folder.open());
+                    isClaimed = true;
+                }
                 if (standing.phase() == Phase.VOTING) {
                     current.adaptElectionTimeout();
                 }
@@ -290,7 +296,7 @@ public final class ReplicatedLedger implements AutoCloseable {
                     return false;
                 }
             }
-        } catch (RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             LOG.warn("The ledger's server failed", e);
         }
         boolean hasFailed = joining.supersededBy().isEmpty() && !current.equals(dismissed);

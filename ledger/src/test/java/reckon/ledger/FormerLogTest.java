@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.ledger.Witness.Trace;
 import reckon.plan.Json;
+import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.night.Night;
 
@@ -139,13 +140,15 @@ class FormerLogTest {
                 continue;
             }
             List<LogEntryProto> kept = entries.subList(0, last + 1);
-            Run run = (hasSnapshot ? fromSnapshot(release, kept) : replay(kept))
-                    .upgraded((_, _, _) -> Trace.UNKNOWN)
-                    .view()
-                    .runById(publish.runId())
-                    .orElseThrow();
-            if (run.result().error().contains("given to no run")) {
-                unknown.add(run.key());
+            Run run;
+            try {
+                run = (hasSnapshot ? fromSnapshot(release, kept) : replay(kept))
+                        .upgraded((_, _, _) -> Trace.UNKNOWN)
+                        .view()
+                        .runById(publish.runId())
+                        .orElseThrow();
+            } catch (ReckonException refusal) {
+                unknown.add(refusal.getMessage().split("'", -1)[1]);
                 continue;
             }
             judged.add(run.key());

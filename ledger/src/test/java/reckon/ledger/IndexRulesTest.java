@@ -116,7 +116,7 @@ class IndexRulesTest {
         admit("early", declares(day("1")));
         ledger.apply(commit("void"));
         assertThat(ledger.run("early").state()).isEqualTo(State.QUEUED);
-        ledger.apply(new Command.MarkVoid(ledger.run("void").id(), new WarehouseMark("w", 1, 1)));
+        ledger.apply(new Command.MarkVoid(ledger.run("void").id(), new WarehouseMark("w", 1, 1), false));
         assertThat(ledger.run("early").result().error()).contains("by 'monday'");
 
         admit("fix", profile("monday", AGAIN, day("2")));

@@ -82,11 +82,14 @@ class LedgerStateTest {
         assertRefused(publication(last, 0, 500), Reason.WRONG_STATE);
 
         publish(first, 1_000);
+        assertThat(view.series()).isEmpty();
+        assertThat(view.run("dies").orElseThrow().state()).isEqualTo(State.QUEUED);
+        apply(new Command.MarkPublished(first.id(), null));
         assertThat(view.execution(dies.id()).orElseThrow().series()).isEqualTo(Map.of("INV", 1_000L));
         assertThat(view.run("last").orElseThrow().state()).isEqualTo(State.QUEUED);
         apply(new Command.Fail(dies.id(), term, "died after numbering", ""));
         assertThat(publish(last, 500).result().drawn()).isEqualTo(Map.of("INV", new Numbers(1_001, 1_500, false)));
-        assertThat(view.unpublished()).extracting(it -> it.receipt().key()).containsExactly("first", "last");
+        assertThat(view.unpublished()).extracting(it -> it.receipt().key()).containsExactly("last");
     }
 
     @Test
@@ -103,7 +106,7 @@ class LedgerStateTest {
         publish(run, 5);
         assertThat(apply(oldLeaders)).isInstanceOf(Reply.Changed.class);
         assertThat(apply(publication(run, 15, 7))).isInstanceOf(Reply.Changed.class);
-        assertThat(view.series()).isEqualTo(Map.of("INV", 15L));
+        assertThat(view.committedSeries()).isEqualTo(Map.of("INV", 15L));
         assertThat(view.unpublished()).hasSize(1);
     }
 
@@ -148,6 +151,9 @@ class LedgerStateTest {
         Run run = admit("night", "a");
         assertRefused(new Command.StartSeries("OLD", 7), Reason.SERIES_BUSY);
         publish(run, 1);
+        assertRefused(new Command.StartSeries("INV", 7), Reason.SERIES_BUSY);
+        assertRefused(new Command.AdvanceSeries("INV", 7), Reason.SERIES_BUSY);
+        apply(new Command.MarkPublished(run.id(), null));
         assertRefused(new Command.StartSeries("INV", 7), Reason.SERIES_EXISTS);
         assertRefused(new Command.StartSeries("OLD", -1), Reason.INVALID);
         apply(new Command.StartSeries("OLD", 7));
@@ -159,7 +165,7 @@ class LedgerStateTest {
     @Test
     void anotherLedgerCatchesUpFromTheLastReceiptsAlone() {
         apply(new Command.StartSeries("OLD", 7));
-        publish(admit("removed since", "a"), 10);
+        apply(new Command.MarkPublished(publish(admit("removed since", "a"), 10).id(), null));
         Run kept = publish(admit("night", "b"), 5);
         List<Receipt> receipts = List.of(view.unpublished().getLast().receipt());
         assertThat(view.unknownOf(receipts)).isEmpty();

@@ -41,6 +41,7 @@ class ReplicaTest {
                 new Command.Publish("id-3-1", 1, 0, ten, ten, files, "{\"tasks\":1}"),
                 new Command.MarkPublished("id-3-1", null),
                 new Command.Publish("id-4-1", 1, 0, new TreeMap<>(Map.of("INV", 20L)), ten, files, "{}"),
+                new Command.MarkPublished("id-4-1", null),
                 new Command.Restart("id-5-1", 1, 0),
                 new Command.Agree("id-5-1", 1, 1, List.of(item), List.of("lost")),
                 new Command.Fail("id-7-1", 1, "bad row", "{}"),
@@ -83,7 +84,8 @@ class ReplicaTest {
                 Log.of(storedEntries(FORMAT_1)).upgraded(),
                 storedSnapshot(FORMAT_1).upgraded())) {
             Log today = logOf(history());
-            assertThat(stored.view().unpublished()).isEqualTo(today.view().unpublished());
+            Log atCommit = logOf(history().subList(0, history().indexOf(new Command.MarkPublished("id-4-1", null))));
+            assertThat(stored.view().unpublished()).isEqualTo(atCommit.view().unpublished());
             assertThat(stored.view().series()).isEqualTo(Map.of("INV", 30L, "CRN", 3L));
             assertThat(stored.view().runs())
                     .extracting(run -> run.key() + " " + run.state())
@@ -97,7 +99,7 @@ class ReplicaTest {
                             "cancelled FAILED");
 
             // Format 1 dropped a run's plan at its commit, and today's does once the run is visible.
-            List.of(stored, today).forEach(one -> one.submit(new Command.MarkPublished("id-4-1", null)));
+            stored.submit(new Command.MarkPublished("id-4-1", null));
             assertSameContents(stored, today);
         }
     }

@@ -41,7 +41,7 @@ class UnpublishedTest {
         assertThat(files()).containsExactly("remade");
         assertThat(ledger.view().unpublished().getFirst().receipt()).isEqualTo(receipt);
         assertThat(ledger.view().remaking()).isEmpty();
-        assertThat(ledger.view().series()).containsEntry("INV", 42L);
+        assertThat(ledger.view().committedSeries()).containsEntry("INV", 42L);
     }
 
     @Test
@@ -58,11 +58,12 @@ class UnpublishedTest {
     }
 
     @Test
-    void voidRunKeepsItsKeyAndNumbersButNotItsNightAlsoInARebuiltLedger() {
+    void voidRunKeepsItsKeyButNeitherItsNumbersNorItsNightAlsoInARebuiltLedger() {
         Receipt receipt = ledger.view().unpublished().getFirst().receipt();
-        ledger.apply(new Command.MarkVoid(id, mark(1, 2)));
+        ledger.apply(new Command.MarkVoid(id, mark(1, 2), false));
         Scripted rebuilt = new Scripted("rebuilt");
-        rebuilt.apply(new Command.CatchUp(List.of(receipt.with(Retention.VOID), receipt)));
+        rebuilt.apply(new Command.Bind(mark(2, 3), new TreeMap<>(Map.of("INV", 40L))));
+        rebuilt.apply(new Command.CatchUp(List.of(receipt.withoutNumbers())));
 
         for (Scripted one : List.of(ledger, rebuilt)) {
             one.apply(new Command.Cancel("monday"));
@@ -70,7 +71,7 @@ class UnpublishedTest {
             assertThat(one.run("monday").state()).isEqualTo(Run.State.VOID);
             assertThat(one.view().unpublished()).isEmpty();
             assertThat(one.view().published().all()).isEmpty();
-            assertThat(one.view().series()).containsEntry("INV", 42L);
+            assertThat(one.view().series()).containsEntry("INV", 40L);
             assertThat(one.view().unknownOf(List.of(receipt, receipt.with(Retention.VOID))))
                     .isEmpty();
             one.assertRefused(one.admission("monday", "night", true, writes("bills")), "is void");
@@ -89,7 +90,7 @@ class UnpublishedTest {
         own.assertRefused(new Command.Retire("night-1", false), "'lost' is not visible yet");
         own.receipts.add(own.view().unpublished().getFirst().receipt().with(Retention.VOID));
         own.publish("fix", replaces("lost", "bills"));
-        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2)));
+        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2), false));
         Scripted one = isRebuilt ? new Scripted("rebuilt") : own;
         one.apply(new Command.CatchUp(own.receipts));
 
@@ -107,7 +108,7 @@ class UnpublishedTest {
         own.publish("night-1", writes("bills"));
         own.admit("lost", replaces("night-1", "bills"));
         own.commit("lost");
-        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2)));
+        own.apply(new Command.MarkVoid(own.run("lost").id(), mark(1, 2), false));
         assertThat(own.shown("*/bills/*.parquet")).containsExactly("night-1");
         own.assertRefused(own.admission("fix", "fix", false, replaces("lost", "bills")), "--replaces 'night-1'");
         own.publish("fix", replaces("night-1", "bills"));

@@ -43,6 +43,18 @@ class StoredLedgerTest {
     }
 
     @Test
+    void folderKeepsTheLabelOfItsReleaseUntilItsLogIsUpgraded() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            PathUtils.copyDirectory(FORMAT_1, cluster.folder("c0"));
+            try (RaftNode node = bareNode(cluster.config("c0"))) {
+                cluster.await("it to lead", () -> node.leadingTerm() != 0);
+            }
+            assertThat(cluster.folder("c0").resolve("member.json"))
+                    .hasSameTextualContentAs(FORMAT_1.resolve("member.json"));
+        }
+    }
+
+    @Test
     void firstLeaderLogsWhatAnEarlierReleasesLogCameTo() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 1)) {
             ReplicatedLedger.init(cluster.config("c0"));
@@ -54,7 +66,11 @@ class StoredLedgerTest {
                 }
                 assertThat(node.machine().takeSnapshot()).isNegative();
             }
+            Path label = cluster.folder("c0").resolve("member.json");
+            long todays = Files.size(label);
+            Files.write(label, Files.readAllBytes(FORMAT_1.resolve("member.json")));
             cluster.start("c0");
+            cluster.await("the label of this release", () -> label.toFile().length() == todays);
             cluster.assertSeriesEverywhere(Map.of("INV", 10L, "CRN", 3L));
             assertThat(cluster.leader().read(LedgerView::ledgerId)).isEqualTo("id");
         }

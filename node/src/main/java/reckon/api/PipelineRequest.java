@@ -20,6 +20,7 @@ import reckon.plan.index.IndexHistory;
  * @param expect the files that must be there, and no others of their sources
  * @param maxRejects how many bad rows store_rejects may leave out
  * @param allowDuplicates whether its keys may be among other runs' claims
+ * @param lastSeen for some series, a number that the caller knows to have been given out
  */
 public record PipelineRequest(
         @Nullable String key,
@@ -40,7 +41,8 @@ public record PipelineRequest(
         @Nullable String replaces,
         List<ExpectedFile> expect,
         @Nullable Long maxRejects,
-        Boolean allowDuplicates) {
+        Boolean allowDuplicates,
+        SortedMap<String, Long> lastSeen) {
     public PipelineRequest {
         if (sql == null || input == null) {
             throw new ReckonException(ReckonException.Kind.USAGE, "the request needs `sql` and `input`");
@@ -54,6 +56,7 @@ public record PipelineRequest(
         allowDuplicates = Objects.requireNonNullElse(allowDuplicates, false);
         file = Objects.requireNonNullElse(file, "pipeline");
         variables = Objects.requireNonNullElseGet(variables, TreeMap::new);
+        lastSeen = Objects.requireNonNullElseGet(lastSeen, TreeMap::new);
         timeZone = Objects.requireNonNullElse(timeZone, "UTC");
         plan = Objects.requireNonNullElse(plan, "auto");
         without = Objects.requireNonNullElse(without, List.of());

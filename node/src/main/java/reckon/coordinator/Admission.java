@@ -111,6 +111,7 @@ final class Admission {
         try {
             Prepared prepared = sparingItsRun(ticket, () -> {
                 ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
+                LastSeen.require(ticket.submission.request(), services.majority());
                 return prepareBesideCheck(ticket);
             });
             Command.Admit admit = prepared.admit();
@@ -290,6 +291,7 @@ final class Admission {
     }
 
     ObjectNode explain(PipelineRequest request) {
+        LastSeen.require(request, services.majority());
         PublishedView view = new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
         return services.planning()
                 .with(request, Instant.now(), view, _ -> true, scheduler, new Laps(), Planning::explain);

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import reckon.api.Request;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerState;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
@@ -70,7 +72,12 @@ record CoordinatorApi(
                 Route.slowGet("/v1/runs/*/output", request -> output(request.argument())),
                 Route.postAnew("/v1/runs/*/cancel", request -> cancel(leadership.get(), request.argument())),
                 Route.post("/v1/runs/*/retire", request -> retire(leadership.get(), request)),
-                Route.post("/v1/series/*", request -> Optional.of(startSeries(leadership.get(), request))));
+                Route.post(
+                        "/v1/series/*",
+                        request -> Optional.of(moveSeries(leadership.get(), request, Command.StartSeries::new))),
+                Route.post(
+                        "/v1/series/*/advance",
+                        request -> Optional.of(moveSeries(leadership.get(), request, Command.AdvanceSeries::new))));
     }
 
     private ClusterStatus.Self self() {
@@ -124,7 +131,10 @@ record CoordinatorApi(
                 leader.catalog().lastKnown(),
                 warehouse(outdated.or(leader.publisher()::problem)
                         .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
-                outdated.map(_ -> "the ledger is behind its warehouse").orElse(null));
+                outdated.map(_ -> leader.publisher().isBehind()
+                                ? "the ledger is behind its warehouse"
+                                : "the ledger has not been compared with its warehouse since the start")
+                        .orElse(null));
     }
 
     private ClusterStatus.Warehouse warehouse(Optional<String> problem) {
@@ -200,10 +210,23 @@ record CoordinatorApi(
     }
 
     private static RunStatus submit(Leadership leader, Request request) {
-        String ticket = request.query().getOrDefault("ticket", UUID.randomUUID().toString());
-        return leader.views()
-                .status(leader.admission()
-                        .admit(request.bodyAs(PipelineRequest.class), Sha256.of(ticket + " " + request.body())));
+        String ticket = request.query().get("ticket");
+        PipelineRequest pipeline = request.bodyAs(PipelineRequest.class);
+        String id = ticket == null
+                ? Command.Submit.NO_TICKET + UUID.randomUUID()
+                : Sha256.of(ticket + " " + request.body());
+        try {
+            return leader.views().status(leader.admission().admit(pipeline, id));
+        } catch (ReckonException e) {
+            if (ticket == null && LedgerState.CANCELLED.equals(e.getMessage())) {
+                throw new ReckonException(
+                        e.kind(),
+                        "%s. To start key '%s' again, add ?ticket=ID with a new ID, or use `reckon run`."
+                                .formatted(LedgerState.CANCELLED, pipeline.key()),
+                        e);
+            }
+            throw e;
+        }
     }
 
     private static Optional<RunStatus> admission(Leadership leader, String key) {
@@ -276,6 +299,13 @@ record CoordinatorApi(
                         key, waiting.stream().map(ticket -> ticket.id).toList()),
                 majority::apply,
                 () -> majority.read(view -> waiting.isEmpty() ? view.run(key) : view.unfailedRun(key)));
+        // No ticket would tell the next leader of these, and their own threads may not get to record them.
+        waiting.stream()
+                .filter(ticket -> ticket.id.startsWith(Command.Submit.NO_TICKET))
+                .forEach(ticket -> majority.apply(new Command.Refuse(
+                        new Refusal(key, ticket.submission.time().toEpochMilli(), LedgerState.CANCELLED),
+                        ticket.id,
+                        false)));
         run.ifPresent(leader.publisher()::awaitRecordOf);
         return run.map(leader.views()::status)
                 .or(() -> waiting.stream().findFirst().map(ticket -> RunViews.cancelled(ticket.submission)));
@@ -301,12 +331,12 @@ record CoordinatorApi(
         return Optional.of(leader.views().status(retired.get().orElseThrow(majority::notLeader)));
     }
 
-    private Map<String, Long> startSeries(Leadership leader, Request request) {
+    private Map<String, Long> moveSeries(Leadership leader, Request request, BiFunction<String, Long, Command> move) {
         long last = Optional.ofNullable(request.bodyAs(SeriesStart.class).last())
                 .orElseThrow(() -> new ReckonException(ReckonException.Kind.USAGE, "the request needs `last`"));
         leader.publisher().requireInStep();
         String name = request.argument();
-        Reply reply = services.majority().apply(new Command.StartSeries(name, last));
+        Reply reply = services.majority().apply(move.apply(name, last));
         Long standing = services.majority().read(LedgerView::series).get(name);
         // Either answer tells where the series stands.
         if (standing != null) {

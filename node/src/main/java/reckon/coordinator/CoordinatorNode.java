@@ -49,6 +49,7 @@ public final class CoordinatorNode implements AutoCloseable {
     private final Services services;
     private final Relay relay;
     private final ApiServer api;
+    private final FirstLook firstLook;
     private volatile Optional<Leadership> leadership = Optional.empty();
 
     /** Only for the coordinators of a new cluster. One that lost its folder is simply started. */
@@ -80,6 +81,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 planning,
                 changes);
         started.complete(services);
+        firstLook = new FirstLook(services);
         Thread rehearsal = startRehearsal(scratch.resolve("rehearsal"), Rehearsal::plan);
         transport.start();
         List<Route> routes = new ArrayList<>(WebPage.routes());
@@ -124,6 +126,7 @@ public final class CoordinatorNode implements AutoCloseable {
     public void close() {
         api.close();
         relay.close();
+        firstLook.close();
         services.majority().ledger().close();
         leadership.ifPresent(Leadership::end);
         services.transport().close();

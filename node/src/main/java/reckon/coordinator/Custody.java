@@ -181,9 +181,13 @@ final class Custody {
         // Another ledger may have recorded the very numbers that this one has committed since.
         survey.logbook().entries().stream()
                 .filter(entry -> objection.isEmpty() || entry.mark().equals(known) || isOfOwnRun(entry))
-                .forEach(entry -> recorded = recorded.and(entry.series()));
-        standing = objection.orElseGet(
+                .forEach(entry -> recorded = recorded.and(entry));
+        Standing found = objection.orElseGet(
                 () -> last != null && known != null ? new Standing.InStep(last) : claim(survey.logbook()));
+        if (!(found instanceof Standing.Unseen)) {
+            majority.setKnownCurrent(!(found instanceof Standing.Behind behind && behind.isOutdated()));
+        }
+        standing = found;
         services.changes().signal();
     }
 
@@ -219,7 +223,7 @@ final class Custody {
     }
 
     private Standing endingAt(Logbook.Entry entry) {
-        recorded = recorded.and(entry.series());
+        recorded = recorded.and(entry);
         return new Standing.InStep(entry);
     }
 
@@ -236,9 +240,9 @@ final class Custody {
     }
 
     /** Returns how many runs the ledger has learnt. */
-    synchronized int recover(boolean acceptLoss) {
+    synchronized int recover(Recovery.Choices choices) {
         var _ = verify();
-        int learnt = new Recovery(services, term).perform(Survey.take(services, missing), acceptLoss);
+        int learnt = new Recovery(services, term).perform(Survey.take(services, missing), choices);
         survey();
         return learnt;
     }
@@ -247,20 +251,35 @@ final class Custody {
     synchronized boolean enter(Publication run) {
         if (!isEntered(run)
                 && isCommitted(run)
-                && append(run.receipt().seriesEnds(), run).isPresent()) {
+                && append(seriesBefore(run.receipt()), run).isPresent()) {
             entered.put(run.receipt().runId(), run.files());
         }
         return isEntered(run);
     }
 
-    /** Makes a run visible. Empty unless it is entered. */
+    /** Without the run's own numbers, unless its commit, by release 0.8.0 or earlier, has moved the series. */
+    private SortedMap<String, Long> seriesBefore(Receipt run) {
+        SortedMap<String, Long> series = new TreeMap<>(majority.read(LedgerView::series));
+        series.keySet().retainAll(run.seriesEnds().keySet());
+        series.replaceAll((name, end) -> Math.min(end, run.seriesEnds().getOrDefault(name, end)));
+        return series;
+    }
+
+    /**
+     * Makes a run visible, and then records its numbers as used, since its manifest alone could be deleted. Empty unless
+     * both are done.
+     */
     synchronized Optional<WarehouseMark> publish(Publication run) {
         if (!(standing instanceof Standing.InStep(Logbook.Entry last) && isEntered(run) && isCommitted(run))) {
             return Optional.empty();
         }
         warehouse.publish(run);
         entered.remove(run.receipt().runId());
-        return Optional.of(last.mark());
+        SortedMap<String, Long> ends =
+                Logbook.merged(last.series(), run.receipt().seriesEnds());
+        return ends.equals(last.series())
+                ? Optional.of(last.mark())
+                : append(ends, null).map(Logbook.Entry::mark);
     }
 
     private boolean isEntered(Publication run) {
@@ -274,7 +293,7 @@ final class Custody {
                 .isPresent();
     }
 
-    /** Writes down the series that were started and that no run has followed. Returns whether all are there. */
+    /** Writes down the series that an operator has set and that no run has followed. Returns whether all are there. */
     synchronized boolean recordNewSeries() {
         if (!(standing instanceof Standing.InStep(Logbook.Entry last))) {
             return false;
@@ -285,8 +304,8 @@ final class Custody {
                     .forEach(run -> all.keySet().removeAll(run.receipt().drawn().keySet()));
             return all;
         });
-        started.keySet().removeAll(last.series().keySet());
-        return started.isEmpty() || append(started, null).isPresent();
+        return Logbook.merged(last.series(), started).equals(last.series())
+                || append(started, null).isPresent();
     }
 
     private Optional<Logbook.Entry> append(SortedMap<String, Long> series, @Nullable Publication run) {
@@ -304,27 +323,40 @@ final class Custody {
         return entry;
     }
 
+    private boolean isWaiting(Receipt run) {
+        return majority.read(view -> view.runById(run.runId()))
+                .filter(own -> own.state() == Run.State.COMMITTED)
+                .isPresent();
+    }
+
     /** The warehouse has it first, so a leader can die before the ledger does. */
     private void finishVoiding(Logbook.Entry entry) {
         Receipt run = entry.run();
-        if (run != null
-                && run.retention() == Retention.VOID
-                && majority.read(view -> view.runById(run.runId()))
-                        .filter(own -> own.state() == Run.State.COMMITTED)
-                        .isPresent()) {
+        if (run != null && run.retention() == Retention.VOID && isWaiting(run)) {
             warehouse.retire(run);
-            majority.require(new Command.MarkVoid(run.runId(), entry.mark()));
+            majority.require(
+                    new Command.MarkVoid(run.runId(), entry.mark(), !run.drawn().isEmpty()));
         }
     }
 
-    /** Gives up the first of the committed runs, unless it is visible. */
+    /**
+     * Gives up the first of the committed runs, unless it is visible. Its place takes either its manifest or a marker, so
+     * that write decides, whoever has been paused. Its numbers are returned if neither a manifest nor an entry has had them.
+     */
     synchronized void makeVoid(Receipt receipt) {
-        if (warehouse.shows(receipt)) {
+        if (!verify() || !(standing instanceof Standing.InStep(Logbook.Entry last)) || !isWaiting(receipt)) {
+            return;
+        }
+        boolean isBarred = warehouse.bar(receipt);
+        if (!isBarred && warehouse.shows(receipt)) {
             throw new ReckonException(ReckonException.Kind.USAGE, "Run '" + receipt.key() + "' is visible, and stays.");
         }
+        Receipt given =
+                isBarred && !receipt.isCountedIn(Logbook.merged(last.series(), majority.read(LedgerView::series)))
+                        ? receipt.withoutNumbers()
+                        : receipt.with(Retention.VOID);
         try {
-            append(receipt.seriesEnds(), new Publication(receipt.with(Retention.VOID), List.of()))
-                    .ifPresent(this::finishVoiding);
+            append(given.seriesEnds(), new Publication(given, List.of())).ifPresent(this::finishVoiding);
         } catch (RuntimeException e) {
             // The entry may be there. The next survey looks, before anything else is published.
             standing = null;

@@ -73,7 +73,7 @@ final class LostFiles {
                         .filter(_ -> !lost.isEmpty() && !canBeMadeAgain()))
                 .map(error ->
                         ("an operator: run '%s' has lost its staged files and could not be made again (%s). Bring its"
-                                        + " files or its input back, or give its numbers up with `reckon void %s`")
+                                        + " files or its input back, or give it up with `reckon void %s`")
                                 .formatted(run.key(), error, run.key()));
     }
 

@@ -22,7 +22,7 @@ final class Majority {
 
     private final String self;
     private final ReplicatedLedger ledger;
-    private final long startedNanos = System.nanoTime();
+    private volatile boolean isKnownCurrent;
     private long nextOfferNanos = System.nanoTime();
     private volatile long roundEndsNanos = System.nanoTime();
 
@@ -53,8 +53,13 @@ final class Majority {
         return System.nanoTime() - roundEndsNanos < 0;
     }
 
-    Duration age() {
-        return Duration.ofNanos(System.nanoTime() - startedNanos);
+    /** Whether this process has found the warehouse's logbook to hold nothing that the ledger has missed. */
+    boolean isKnownCurrent() {
+        return isKnownCurrent;
+    }
+
+    void setKnownCurrent(boolean known) {
+        isKnownCurrent = known;
     }
 
     /** What this member has applied, which may be stale. */

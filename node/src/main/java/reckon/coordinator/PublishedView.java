@@ -121,7 +121,7 @@ public final class PublishedView {
         }
     }
 
-    private static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
+    static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
         return PublishedFile.allOf(warehouse, run.key(), run.id());
     }
 

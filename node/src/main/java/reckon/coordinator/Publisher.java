@@ -54,8 +54,6 @@ final class Publisher implements AutoCloseable {
     /** A process that has just started is slow, and the likeliest to have an old disk. */
     private static final Duration LONGEST_COLD_LOOK = Duration.ofSeconds(5);
 
-    private static final Duration COLD_FOR = Duration.ofSeconds(15);
-
     /** A client gives a cancellation little more time than this. */
     private static final Duration LONGEST_RECORD = Duration.ofMillis(800);
 
@@ -86,8 +84,8 @@ final class Publisher implements AutoCloseable {
         warehouse = services.warehouse();
         changes = services.changes();
         this.term = term;
-        firstLookEndsNanos = System.nanoTime()
-                + (majority.age().compareTo(COLD_FOR) < 0 ? LONGEST_COLD_LOOK : LONGEST_FIRST_LOOK).toNanos();
+        firstLookEndsNanos =
+                System.nanoTime() + (majority.isKnownCurrent() ? LONGEST_FIRST_LOOK : LONGEST_COLD_LOOK).toNanos();
         hasComeRound = majority.hasJustHandedOver();
         missingRuns = new MissingRuns();
         custody = new Custody(services, missingRuns, term);
@@ -131,15 +129,23 @@ final class Publisher implements AutoCloseable {
         if (isClosed()) {
             throw majority.notLeader();
         }
-        return custody.standing().orElse(null) instanceof Custody.Standing.Behind behind && behind.isOutdated()
-                ? Optional.of(behind.problem())
-                : Optional.empty();
+        if (isBehind()) {
+            return problem();
+        }
+        return majority.isKnownCurrent()
+                ? Optional.empty()
+                : problem().or(() -> Optional.of("the warehouse's logbook has not been read yet"));
+    }
+
+    /** Whether the warehouse shows that the ledger has missed something. */
+    boolean isBehind() {
+        return custody.standing().orElse(null) instanceof Custody.Standing.Behind behind && behind.isOutdated();
     }
 
     /** Its client asks again, as without a majority, since what became of a run is unknown until the recovery. */
     void requireUpToDate() {
         whyOutdated().ifPresent(problem -> {
-            throw new NotLeaderException("the ledger is not current: " + problem, null);
+            throw new NotLeaderException("the ledger is not known to be current: " + problem, null);
         });
     }
 
@@ -192,8 +198,8 @@ final class Publisher implements AutoCloseable {
     }
 
     /** Returns how many runs the ledger has learnt. Blocks. */
-    int recover(boolean acceptLoss) {
-        int learnt = custody.recover(acceptLoss);
+    int recover(Recovery.Choices choices) {
+        int learnt = custody.recover(choices);
         // A backup lacks the records of runs that were retired since, and only this ledger knows their nights.
         housekeeping.audit();
         housekeeping.collect();
@@ -205,7 +211,7 @@ final class Publisher implements AutoCloseable {
         housekeeping.audit();
     }
 
-    /** Whether a run's numbers may be shown. Blocks for a moment. */
+    /** Whether the warehouse has recorded what it must of the run. Blocks for a moment. */
     boolean awaitNumbersOf(Run run) {
         return awaitNumbers(List.of(run), Set.of()).has(run);
     }
@@ -473,6 +479,11 @@ final class Publisher implements AutoCloseable {
             return false;
         }
         if (!isFresh) {
+            if (warehouse.isBarred(receipt)) {
+                // A leader got no further than this with an operator's wish.
+                custody.makeVoid(receipt);
+                return false;
+            }
             List<OutputFile> missing =
                     warehouse.shows(receipt) ? List.of() : warehouse.missing(receipt.runId(), publication.files());
             if (!custody.verify()) {

@@ -1,29 +1,40 @@
 package reckon.coordinator;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import reckon.ledger.Run;
+import reckon.warehouse.Logbook;
 
 /**
  * How far the warehouse is known to have recorded this ledger's series. Only those numbers may be shown, since a
  * recovery could give later ones out again.
+ *
+ * @param entered the ids of runs whose commit it has recorded
  */
-record RecordedNumbers(SortedMap<String, Long> ends) {
-    static final RecordedNumbers NONE = new RecordedNumbers(Collections.emptySortedMap());
+record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered) {
+    static final RecordedNumbers NONE = new RecordedNumbers(Collections.emptySortedMap(), Set.of());
 
+    /** Whether the run, if it has numbers, would outlast the loss of the ledger. */
     boolean has(Run run) {
-        return run.state() != Run.State.COMMITTED
-                || run.result().drawn().entrySet().stream()
-                        .allMatch(drawn -> drawn.getValue().last() <= ends.getOrDefault(drawn.getKey(), -1L));
+        return run.state() != Run.State.COMMITTED || run.result().drawn().isEmpty() || entered.contains(run.id());
+    }
+
+    RecordedNumbers and(Logbook.Entry entry) {
+        Set<String> ids = new HashSet<>(entered);
+        Optional.ofNullable(entry.run()).ifPresent(run -> ids.add(run.runId()));
+        return new RecordedNumbers(ends, ids).and(entry.series());
     }
 
     RecordedNumbers and(Map<String, Long> more) {
         SortedMap<String, Long> all = new TreeMap<>(ends);
         more.forEach((name, end) -> all.merge(name, end, Math::max));
-        return new RecordedNumbers(all);
+        return new RecordedNumbers(all, entered);
     }
 
     /** The ledger calls a run published or void only after its entry, whether or not this leader can see that. */
@@ -33,14 +44,14 @@ record RecordedNumbers(SortedMap<String, Long> ends) {
                 .filter(run -> run.state() != Run.State.COMMITTED)
                 .forEach(run ->
                         run.result().drawn().forEach((name, drawn) -> ends.merge(name, drawn.last(), Math::max)));
-        return new RecordedNumbers(ends);
+        return new RecordedNumbers(ends, Set.of());
     }
 
-    /** Each series ends before its first withheld number, and one of which nothing is recorded is left out. */
+    /** Each series ends before the numbers of runs that are not visible, and one of which nothing is recorded is left out. */
     SortedMap<String, Long> shown(SortedMap<String, Long> series, List<Run> runs) {
         SortedMap<String, Long> shown = new TreeMap<>(series);
         runs.stream()
-                .filter(run -> !has(run))
+                .filter(run -> run.state() == Run.State.COMMITTED)
                 .forEach(run ->
                         run.result().drawn().forEach((name, drawn) -> shown.merge(name, drawn.first() - 1, Math::min)));
         shown.keySet().retainAll(ends.keySet());

@@ -3,15 +3,17 @@ package reckon.coordinator;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import reckon.ledger.Command;
@@ -37,6 +39,27 @@ final class Recovery {
     /** The ledger no longer has their names. Without any, a later recovery would publish the run as an empty one. */
     private static final List<OutputFile> LOST_FILES = List.of(new OutputFile("lost", "lost/lost/lost", 0, 1));
 
+    /**
+     * What the operator has said.
+     *
+     * @param acceptLoss go on also if the warehouse is empty, or an older copy
+     * @param publish the keys of commits that the logbook lacks, and that stand
+     * @param discard those of such commits that do not
+     */
+    record Choices(Boolean acceptLoss, List<String> publish, List<String> discard) {
+        Choices {
+            acceptLoss = Objects.requireNonNullElse(acceptLoss, false);
+            publish = Objects.requireNonNullElse(publish, List.of());
+            discard = Objects.requireNonNullElse(discard, List.of());
+            if (!Collections.disjoint(publish, discard)) {
+                throw new ReckonException(ReckonException.Kind.USAGE, "a run cannot be both published and discarded");
+            }
+        }
+    }
+
+    /** @param waiting committed runs that never were visible, and cannot become so now */
+    private record News(List<Receipt> ended, List<Publication> waiting) {}
+
     private final Majority majority;
     private final Warehouse warehouse;
     private final Logbook logbook;
@@ -49,14 +72,16 @@ final class Recovery {
         this.term = term;
     }
 
-    /**
-     * Returns how many runs the ledger has learnt.
-     *
-     * @param acceptLoss also if the warehouse is empty, or an older copy
-     */
-    int perform(Survey survey, boolean acceptLoss) {
-        refuseWrongWarehouse(survey, acceptLoss);
-        refuseFalseCommit(survey);
+    /** Returns how many runs the ledger has learnt. */
+    int perform(Survey survey, Choices choices) {
+        refuseWrongWarehouse(survey, choices.acceptLoss());
+        Custody.Standing objection = survey.objection().orElse(null);
+        if (objection != null) {
+            new UnrecordedCommits(survey).settle(choices);
+        }
+        // A committed run may be visible in the warehouse that is lost, so its numbers count as seen.
+        Function<LedgerView, SortedMap<String, Long>> used =
+                objection instanceof Custody.Standing.Unseen ? LedgerView::committedSeries : LedgerView::series;
         Logbook.Reading before;
         Optional<Logbook.Entry> taken;
         do {
@@ -68,19 +93,24 @@ final class Recovery {
                     before,
                     majority.read(LedgerView::warehouse).orElse(null),
                     majority.read(LedgerView::ledgerId),
-                    seriesWith(contents));
+                    endsOf(majority.read(view -> view.unknownOf(contents.receipts())), majority.read(used)));
         } while (taken.isEmpty());
         Contents contents = warehouse.contents();
         Logbook.Entry last = enterLost(
                 exchangeAmendments(taken.get(), before.amendments()),
                 Lists.join(before.receipts(), contents.receipts()));
-        List<Receipt> unknown = finishUnknown(before, contents);
-        unknown.stream()
+        News news = finishUnknown(before, contents, last.series());
+        SortedMap<String, Long> ends = endsOf(news.ended(), last.series());
+        if (!ends.equals(last.series())) {
+            last = logbook.append(last, ends, null).orElseThrow(Recovery::overtaken);
+        }
+        news.ended().stream()
                 .sorted(Comparator.comparingLong(Receipt::admittedAtMillis)
                         .thenComparing(Receipt::runId)
                         .thenComparing(Receipt::retention))
                 .gather(Gatherers.windowFixed(RECEIPTS_A_COMMAND))
                 .forEach(receipts -> majority.require(new Command.CatchUp(receipts)));
+        news.waiting().forEach(run -> majority.require(new Command.Await(run)));
         if (survey.wasForced() || survey.revived().isPresent()) {
             // One may have been cancelled, or have failed, in an entry that is lost.
             majority.read(LedgerView::undecided)
@@ -88,7 +118,7 @@ final class Recovery {
                             run.id(), term, "The ledger was recovered while the run was open. Submit it again", "")));
         }
         majority.require(new Command.Bind(last.mark(), last.series()));
-        return runIds(unknown).size();
+        return runIds(news.ended()).size() + news.waiting().size();
     }
 
     /**
@@ -119,17 +149,6 @@ final class Recovery {
 
     private static ReckonException overtaken() {
         return refusal("Another coordinator has written to the warehouse meanwhile. Run " + Survey.RECOVER + " again.");
-    }
-
-    /** A commit that never reached a majority has moved this ledger's series, which cannot move back. */
-    private static void refuseFalseCommit(Survey survey) {
-        survey.revived().filter(run -> run.state().isCommitted()).ifPresent(run -> {
-            throw refusal(
-                    ("This ledger is that of a leader which was cut off as it committed run '%s', and that run has"
-                                    + " failed or was cancelled since. Stop all coordinators, start them with empty"
-                                    + " folders, and run %s again. That loses no published run.")
-                            .formatted(run.key(), Survey.RECOVER));
-        });
     }
 
     private void refuseWrongWarehouse(Survey survey, boolean acceptLoss) {
@@ -169,36 +188,24 @@ final class Recovery {
         contents.damageBeyond(keys).ifPresent(cause -> {
             throw refusal(Survey.unknownDamage(cause));
         });
-        Set<String> recorded = runIds(receipts);
-        Optional<Receipt> stranded = majority.read(LedgerView::unpublished).stream()
-                .map(Publication::receipt)
-                .filter(receipt -> !recorded.contains(receipt.runId()))
-                .findFirst();
-        if (stranded.isPresent()
-                && majority.read(view -> !view.unknownOf(receipts).isEmpty()
-                        || Survey.newsIn(contents, List.of(), entries.series(), view)
-                                .isPresent())) {
-            throw refusal(
-                    ("This ledger has committed run '%s', and another has used the warehouse since, perhaps with the"
-                                    + " same numbers. Stop these coordinators, and recover those others or new ones.")
-                            .formatted(stranded.get().key()));
-        }
+        UnrecordedCommits.refuseOvertaken(majority, entries, contents);
     }
 
-    /** Also the numbers of runs that have no entry, or cannot be learnt since their key is taken. */
-    private SortedMap<String, Long> seriesWith(Contents contents) {
-        SortedMap<String, Long> series = new TreeMap<>(majority.read(LedgerView::series));
-        majority.read(view -> view.unknownOf(contents.receipts()))
-                .forEach(receipt -> receipt.seriesEnds().forEach((name, end) -> series.merge(name, end, Math::max)));
-        return series;
+    private static SortedMap<String, Long> endsOf(List<Receipt> runs, SortedMap<String, Long> before) {
+        return runs.stream().map(Receipt::seriesEnds).reduce(before, Logbook::merged);
     }
 
     /** Returns what the ledger must learn. A key goes to the run in its place, or else to the one with the last entry. */
-    private List<Receipt> finishUnknown(Logbook.Reading entries, Contents contents) {
+    private News finishUnknown(Logbook.Reading entries, Contents contents, SortedMap<String, Long> shown) {
         List<Receipt> receipts = Lists.join(entries.receipts(), contents.receipts());
         Map<String, String> idsByKey = new HashMap<>();
         receipts.forEach(receipt -> idsByKey.put(receipt.key(), receipt.runId()));
+        Set<String> voided = runIds(receipts.stream()
+                .filter(receipt -> receipt.retention() == Retention.VOID)
+                .toList());
         List<Receipt> unknown = majority.read(view -> view.unknownOf(receipts).stream()
+                // The entry of a void run's commit has numbers that it has returned since.
+                .filter(receipt -> receipt.retention() == Retention.VOID || !voided.contains(receipt.runId()))
                 .filter(receipt -> receipt.runId().equals(idsByKey.get(receipt.key())))
                 .filter(receipt -> !Survey.isTakenByAnother(receipt, view))
                 .distinct()
@@ -212,22 +219,37 @@ final class Recovery {
                 lastEntries.put(run.runId(), entry);
             }
         }
+        List<Publication> waiting = new ArrayList<>();
         for (Logbook.Entry entry : lastEntries.values()) {
             Receipt run = entry.run();
             if (run != null && run.retention() == Retention.VOID) {
                 warehouse.retire(run);
             } else if (run != null && !found.contains(run.runId()) && !contents.isDamaged(run.key())) {
-                publishIfWhole(run, logbook.filesOf(entry));
+                finish(new Publication(run, logbook.filesOf(entry)), shown).ifPresent(waiting::add);
             }
         }
-        return unknown;
+        Set<String> open = runIds(waiting.stream().map(Publication::receipt).toList());
+        return new News(
+                unknown.stream()
+                        .filter(receipt -> !open.contains(receipt.runId()))
+                        .toList(),
+                waiting);
     }
 
-    /** A run whose files are gone keeps its numbers, and shows as missing. */
-    private void publishIfWhole(Receipt run, List<OutputFile> files) {
-        if (warehouse.missing(run.runId(), files).isEmpty()) {
-            warehouse.publish(new Publication(run, files));
+    /**
+     * Returns the run if it has to stay committed. One whose files are gone does so if nobody has seen its numbers, which
+     * {@code void} then returns. Otherwise it keeps them, and shows as missing.
+     */
+    private Optional<Publication> finish(Publication run, SortedMap<String, Long> shown) {
+        Receipt receipt = run.receipt();
+        if (warehouse.isBarred(receipt)) {
+            return Optional.of(run);
         }
+        if (warehouse.missing(receipt.runId(), run.files()).isEmpty()) {
+            warehouse.publish(run);
+            return Optional.empty();
+        }
+        return Optional.of(run).filter(_ -> !receipt.drawn().isEmpty() && !receipt.isCountedIn(shown));
     }
 
     private static Set<String> runIds(List<Receipt> receipts) {

@@ -7,7 +7,6 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.Command;
@@ -34,8 +33,6 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
         }
     }
 
-    private record CatchUp(@Nullable Boolean acceptLoss) {}
-
     private record CaughtUp(int learntRuns, SortedMap<String, Long> series) {}
 
     List<Route> routes() {
@@ -45,13 +42,15 @@ record RepairApi(Services services, Supplier<Leadership> leadership) {
                 Route.post(
                         "/v1/coordinators/recover",
                         _ -> Optional.of(await(services.majority().ledger().recover()))),
-                Route.post("/v1/coordinators/catch-up", request -> Optional.of(catchUp(request.bodyAs(CatchUp.class)))),
+                Route.post(
+                        "/v1/coordinators/catch-up",
+                        request -> Optional.of(catchUp(request.bodyAs(Recovery.Choices.class)))),
                 Route.post("/v1/runs/*/void", request -> makeVoid(leadership.get(), request.argument())));
     }
 
-    private CaughtUp catchUp(CatchUp request) {
+    private CaughtUp catchUp(Recovery.Choices choices) {
         Publisher publisher = leadership.get().publisher();
-        int learnt = publisher.recover(Boolean.TRUE.equals(request.acceptLoss()));
+        int learnt = publisher.recover(choices);
         services.changes().signal();
         return new CaughtUp(learnt, publisher.shownSeries());
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import reckon.api.Route;
 import reckon.api.RunStatus;
 import reckon.ledger.LedgerState;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.Json;
@@ -36,7 +37,7 @@ record RunViews(
         return status(run, publisher.awaitNumbersOf(run));
     }
 
-    RunStatus status(Run run, boolean showsNumbers) {
+    RunStatus status(Run run, boolean isRecorded) {
         Run.State state = run.state();
         boolean isMissing = publisher.missingRuns().contains(run);
         Optional<SchedulerHost.Progress> progress =
@@ -53,7 +54,7 @@ record RunViews(
                 state.isCommitted()
                         ? 1
                         : progress.map(known -> known.view().progress()).orElse(0.0),
-                showsNumbers
+                isRecorded
                         ? waitingFor(run, state, progress)
                         : "the warehouse to record its numbers"
                                 + publisher.problem().map(": "::concat).orElse(""),
@@ -70,7 +71,7 @@ record RunViews(
                                 .plusMillis((long) (1000 * known.secondsLeft()))
                                 .toString())
                         .orElse(null),
-                showsNumbers ? series : new TreeMap<>(),
+                state == Run.State.COMMITTED ? new TreeMap<>() : series,
                 run.rounds(),
                 run.logEntries(),
                 run.profile().replaces(),
@@ -111,19 +112,32 @@ record RunViews(
         return switch (run.state()) {
             case QUEUED, RUNNING, COMMITTED, PUBLISHED -> null;
             case FAILED -> run.result().error();
-            case VOID ->
-                "An operator made it void after its commit, and it billed nothing. Numbers that stay unused: "
-                        + Optional.of(run.result().drawn().entrySet().stream()
-                                        .map(drawn -> "%s %d to %d"
-                                                .formatted(
-                                                        drawn.getKey(),
-                                                        drawn.getValue().first(),
-                                                        drawn.getValue().last()))
-                                        .collect(Collectors.joining(", ")))
-                                .filter(text -> !text.isEmpty())
-                                .orElse("none")
-                        + ".";
+            case VOID -> "An operator made it void after its commit, and it billed nothing. " + numbersOfVoid(run);
         };
+    }
+
+    private static String numbersOfVoid(Run run) {
+        return run.result().drawn().isEmpty()
+                ? "It has used no numbers."
+                : run.result().drawn().entrySet().stream()
+                        .map(drawn -> "%s %d to %d"
+                                .formatted(
+                                        drawn.getKey(),
+                                        drawn.getValue().first(),
+                                        drawn.getValue().last()))
+                        .collect(Collectors.joining(", ", "Numbers that may have been seen, and stay unused: ", "."));
+    }
+
+    /** It names what holds the run before it up, if that is the warehouse or an operator. */
+    private String turnOf(Run queued) {
+        String obstacle =
+                services.majority().read(view -> view.obstacleOf(queued)).orElse("a plan for what is published now");
+        return services.majority()
+                .read(view -> view.runBefore(queued))
+                .filter(_ -> !services.majority().read(LedgerView::unpublished).isEmpty())
+                .flatMap(_ -> publisher.obstacle())
+                .map(cause -> obstacle + "; " + cause)
+                .orElse(obstacle);
     }
 
     static RunStatus cancelled(Submission submission) {
@@ -179,8 +193,7 @@ record RunViews(
 
     private @Nullable String waitingFor(Run run, Run.State state, Optional<SchedulerHost.Progress> progress) {
         return switch (state) {
-            case QUEUED ->
-                services.majority().read(view -> view.obstacleOf(run)).orElse("a plan for what is published now");
+            case QUEUED -> turnOf(run);
             case RUNNING ->
                 progress.map(known -> known.view().waitingFor())
                         .or(publisher::obstacle)

@@ -81,6 +81,11 @@ record Survey(
                         .map(problem -> new Standing.Behind(problem, logbook.last(), isOutdated())));
     }
 
+    /** Whether the warehouse shows that the ledger has missed nothing. */
+    boolean findsLedgerCurrent() {
+        return unseen().isEmpty() && !isOutdated();
+    }
+
     /** Whether the warehouse shows that the ledger has missed something. A run alone may have been copied there by mistake. */
     private boolean isOutdated() {
         return known == null || behind(new Contents(List.of(), List.of())).isPresent();
@@ -166,7 +171,7 @@ record Survey(
             Contents contents, List<Receipt> entered, SortedMap<String, Long> series, LedgerView view) {
         List<Receipt> receipts = Lists.join(contents.receipts(), entered);
         List<Receipt> unknown = view.unknownOf(receipts);
-        SortedMap<String, Long> own = view.series();
+        SortedMap<String, Long> own = view.committedSeries();
         Optional<String> run = unknown.stream()
                 .filter(receipt -> !isTakenByAnother(receipt, view))
                 .map(receipt -> "runs that this ledger does not know, such as '" + receipt.key() + "'")

@@ -70,7 +70,9 @@ class AdmissionTest {
 
             assertThat(api.answer("runs/second/cancel", Map.of()).path("error").asString(""))
                     .isEqualTo("Cancelled");
-            assertThat(api.answer("runs", second).path("state").asString("")).isEqualTo("queued");
+            assertThat(api.error(second)).contains("Cancelled", "?ticket=");
+            assertThat(api.answer("runs?ticket=new", second).path("state").asString(""))
+                    .isEqualTo("queued");
 
             api.answer("runs/first/cancel", Map.of());
             assertThat(api.answer("runs/second?wait=20", null).path("series"))
@@ -116,7 +118,7 @@ class AdmissionTest {
             assertThat(api.answer("runs/night?wait=20", null).path("error").asString(""))
                     .isEqualTo("Cancelled");
 
-            JsonNode again = api.answer("runs", run("night", ENDLESS, null));
+            JsonNode again = api.answer("runs?ticket=new", run("night", ENDLESS, null));
             assertThat(api.answer("runs/night/cancel", Map.of()).path("run_id")).isEqualTo(again.path("run_id"));
             assertThat(api.answer("runs/night", null).path("state").asString(""))
                     .isEqualTo("failed");

@@ -47,10 +47,10 @@ class AmendmentsTest {
             PathUtils.deleteDirectory(warehouse);
             Files.move(root.resolve("backup"), warehouse);
             assertThat(lost.problem()).contains("older copy");
-            lost.custody.recover(true);
+            lost.recover(true);
         }
         try (Keeper rebuilt = founding("rebuilt")) {
-            rebuilt.custody.recover(false);
+            rebuilt.recover(false);
             assertSkipped(rebuilt);
             assertThat(rebuilt.bill("tuesday")).isEqualTo(3);
         }

@@ -38,7 +38,7 @@ class CustodyOnEachStoreTest {
         Publication run;
         try (paused) {
             assertThat(paused.problem()).isEmpty();
-            Publication stuck = paused.commit("stuck");
+            Publication stuck = paused.commit("stuck", Map.of());
             assertThat(paused.custody.enter(stuck)).isTrue();
             // As if a leader had died just after the entry that makes it void, with its files still staged.
             given = stuck.receipt().with(Retention.VOID);
@@ -52,8 +52,8 @@ class CustodyOnEachStoreTest {
         assertThat(warehouse.receipts()).isEmpty();
 
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
-            assertThat(rebuilt.custody.recover(false)).isEqualTo(2);
-            assertThat(rebuilt.majority.read(LedgerView::series)).isEqualTo(Map.of("INV", 4L));
+            assertThat(rebuilt.recover(false)).isEqualTo(2);
+            assertThat(rebuilt.majority.read(LedgerView::series)).isEqualTo(Map.of("INV", 2L));
             assertThat(rebuilt.run("stuck").state()).isEqualTo(Run.State.VOID);
             assertThat(warehouse.find("stuck")).isEmpty();
             assertThat(warehouse.shows(run.receipt())).isTrue();
@@ -65,7 +65,7 @@ class CustodyOnEachStoreTest {
             assertThat(warehouse.find("night")).contains(whole);
             assertThat(warehouse.shows(run.receipt())).isTrue();
             assertThat(warehouse.receipts()).containsExactly(run.receipt(), given);
-            assertThat(rebuilt.bill("next")).isEqualTo(5);
+            assertThat(rebuilt.bill("next")).isEqualTo(3);
         }
     }
 
@@ -95,17 +95,36 @@ class CustodyOnEachStoreTest {
             housekeeping.audit();
             assertThat(keeper.missing.contains(keeper.run("tuesday"))).isTrue();
 
-            shelf.delete((onS3 ? Warehouse.stagingOf(shelf.address()) : shelf.address()) + "/.reckon/"
-                    + warehouse.records().names("log-").getLast());
+            for (String entry : warehouse.records().names("log-").reversed().subList(0, 2)) {
+                shelf.delete((onS3 ? Warehouse.stagingOf(shelf.address()) : shelf.address()) + "/.reckon/" + entry);
+            }
             shelf.delete(file);
             assertThat(keeper.problem()).contains("is an older copy", "'tuesday'");
-            keeper.custody.recover(true);
+            keeper.recover(true);
             assertThat(keeper.bill("wednesday")).isEqualTo(5);
         }
         try (Keeper rebuilt = Keeper.founding(root.resolve("rebuilt"), shelf)) {
-            assertThat(rebuilt.custody.recover(false)).isEqualTo(3);
+            assertThat(rebuilt.recover(false)).isEqualTo(3);
             assertThat(rebuilt.missing.contains(rebuilt.run("tuesday"))).isTrue();
             assertThat(warehouse.find("tuesday")).isEmpty();
+        }
+    }
+
+    @Test
+    void runWithoutChecksumsGetsThemOnceAndLaterDamageIsFound() throws Exception {
+        Shelf shelf = shelf(false);
+        try (Keeper keeper = Keeper.founding(root.resolve("ledger"), shelf)) {
+            keeper.bill("monday");
+            SummingOldRuns chore = new SummingOldRuns(keeper.services);
+            keeper.majority.read(chore::due).forEach(chore::perform);
+            assertThat(keeper.majority.read(chore::due)).isEmpty();
+            PublishedView.requireWhole(keeper.services, keeper.run("monday"));
+
+            shelf.write(
+                    shelf.open().find("monday").orElseThrow().files().getFirst().location(), "Monday");
+            new SummingOldRuns(keeper.services).perform(keeper.run("monday"));
+            assertThatThrownBy(() -> PublishedView.requireWhole(keeper.services, keeper.run("monday")))
+                    .hasMessageContaining("has changed");
         }
     }
 

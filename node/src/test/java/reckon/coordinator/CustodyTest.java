@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import reckon.api.NotLeaderException;
 import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.Publication;
 import reckon.plan.Retention;
@@ -39,11 +42,11 @@ class CustodyTest {
         }
         try (Keeper fresh = founding("fresh")) {
             assertThat(fresh.problem()).isEmpty();
-            assertThatThrownBy(() -> fresh.custody.recover(false)).hasMessageContaining("nothing to recover from");
+            assertThatThrownBy(() -> fresh.recover(false)).hasMessageContaining("nothing to recover from");
             copy(backup, warehouse);
             assertThat(fresh.custody.verify()).isFalse();
             assertThat(fresh.problem()).contains("coordinator recover");
-            assertThat(fresh.custody.recover(false)).isEqualTo(2);
+            assertThat(fresh.recover(false)).isEqualTo(2);
             assertThat(fresh.bill("wednesday")).isEqualTo(5);
         }
     }
@@ -57,10 +60,10 @@ class CustodyTest {
             lost.bill("tuesday");
         }
         try (Keeper rebuilt = founding("rebuilt")) {
-            rebuilt.custody.recover(false);
+            rebuilt.recover(false);
             copy(later, warehouse);
             assertThat(rebuilt.custody.verify()).isFalse();
-            rebuilt.custody.recover(true);
+            rebuilt.recover(true);
             assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
         }
     }
@@ -82,7 +85,7 @@ class CustodyTest {
             copy(trial.resolve("tuesday"), warehouse.resolve("tuesday"));
             keeper.custody.enter(own);
             assertThatThrownBy(() -> keeper.custody.publish(own)).hasMessageContaining("Move it away");
-            assertThat(keeper.custody.recover(false)).isZero();
+            assertThat(keeper.recover(false)).isZero();
             assertThat(keeper.run("tuesday").id()).isEqualTo(own.receipt().runId());
         }
     }
@@ -91,9 +94,9 @@ class CustodyTest {
     void ledgerThatWasLostFoundsNoWarehouseUnlessTheLossIsAccepted() throws Exception {
         try (Keeper forced = Keeper.resuming(root.resolve("lost"), warehouse)) {
             assertThat(forced.problem()).contains("not mounted");
-            assertThatThrownBy(() -> forced.custody.recover(false)).hasMessageContaining("--accept-loss");
+            assertThatThrownBy(() -> forced.recover(false)).hasMessageContaining("--accept-loss");
             assertThat(warehouse).doesNotExist();
-            forced.custody.recover(true);
+            forced.recover(true);
             assertThat(forced.bill("monday")).isEqualTo(1);
         }
     }
@@ -104,10 +107,10 @@ class CustodyTest {
                 Publisher publisher = new Publisher(lost.services, lost.term)) {
             lost.bill("sunday");
             Files.createFile(warehouse.resolve("monday"));
-            lost.commit("monday");
-            lost.commit("tuesday");
+            lost.commit("monday", Map.of());
+            lost.commit("tuesday", Map.of());
             Publication gone = lost.commit("wednesday");
-            assertThat(lost.custody.recorded().has(lost.run("tuesday"))).isFalse();
+            assertThat(lost.custody.recorded().has(lost.run("wednesday"))).isFalse();
 
             publisher.start();
             Keeper.await(() -> publisher.awaitNumbersOf(lost.run("wednesday")));
@@ -116,11 +119,13 @@ class CustodyTest {
         }
         try (Keeper rebuilt = founding("rebuilt")) {
             Files.delete(warehouse.resolve("monday"));
-            assertThat(rebuilt.custody.recover(false)).isEqualTo(4);
+            assertThat(rebuilt.recover(false)).isEqualTo(4);
             assertThat(warehouse.resolve("monday/bills/part-00000.parquet")).hasContent("monday");
             assertThat(warehouse.resolve("tuesday/bills/part-00000.parquet")).hasContent("tuesday");
-            assertThat(rebuilt.missing.contains(rebuilt.run("wednesday"))).isTrue();
-            assertThat(rebuilt.bill("thursday")).isEqualTo(9);
+            assertThat(rebuilt.run("wednesday").state()).isEqualTo(Run.State.COMMITTED);
+            rebuilt.custody.makeVoid(
+                    rebuilt.majority.read(LedgerView::unpublished).getFirst().receipt());
+            assertThat(rebuilt.bill("thursday")).isEqualTo(3);
         }
     }
 
@@ -128,18 +133,21 @@ class CustodyTest {
     void numbersThatAnotherLedgerHasRecordedAreNotShownAsThoseOfAStrandedRun() throws Exception {
         try (Keeper old = founding("old")) {
             old.bill("monday");
-            Publication entered = old.commit("tuesday");
-            assertThat(old.custody.enter(entered)).isTrue();
+            old.bill("tuesday");
             old.commit("stranded");
         }
         try (Keeper rebuilt = founding("rebuilt")) {
-            rebuilt.custody.recover(false);
+            rebuilt.recover(false);
             assertThat(rebuilt.bill("wednesday")).isEqualTo(5);
         }
         try (Keeper old = Keeper.resuming(root.resolve("old"), warehouse)) {
             assertThat(old.problem()).contains("taken over");
             assertThat(old.custody.recorded().has(old.run("tuesday"))).isTrue();
             assertThat(old.custody.recorded().has(old.run("stranded"))).isFalse();
+            assertThatThrownBy(() -> old.custody.recover(new Recovery.Choices(false, List.of("stranded"), null)))
+                    .hasMessageContaining("--discard 'stranded'");
+            old.custody.recover(new Recovery.Choices(false, null, List.of("stranded")));
+            assertThat(old.bill("stranded")).isEqualTo(7);
         }
     }
 
@@ -164,13 +172,13 @@ class CustodyTest {
         try (Keeper keeper = founding("ledger")) {
             keeper.bill("monday");
             keeper.admit("open");
-            keeper.custody.recover(false);
+            keeper.recover(false);
             assertThat(keeper.run("open").state()).isEqualTo(Run.State.RUNNING);
             keeper.majority.require(new Command.Identify("forced"));
         }
         try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse)) {
             assertThat(keeper.problem()).contains("coordinator recover");
-            keeper.custody.recover(false);
+            keeper.recover(false);
             assertThat(keeper.run("open").state()).isEqualTo(Run.State.FAILED);
             assertThat(keeper.bill("open")).isEqualTo(3);
         }
@@ -192,7 +200,7 @@ class CustodyTest {
         }
         try (Keeper old = Keeper.resuming(root.resolve("backup"), warehouse)) {
             assertThat(old.problem()).contains("'unwanted'", "coordinator recover");
-            old.custody.recover(false);
+            old.recover(false);
             assertThat(old.run("unwanted").state()).isEqualTo(Run.State.FAILED);
             assertThat(old.bill("unwanted")).isEqualTo(3);
         }
@@ -208,7 +216,7 @@ class CustodyTest {
             Path strangers = Files.createDirectories(staging.resolve("0badcafe-7-open"));
             try (Keeper rebuilt = founding("rebuilt");
                     Housekeeping housekeeping = new Housekeeping(rebuilt.services, rebuilt.custody)) {
-                rebuilt.custody.recover(false);
+                rebuilt.recover(false);
                 Path own = Files.createDirectories(staging.resolve(rebuilt.admit("own")));
                 stale.collect();
                 housekeeping.collect();
@@ -252,14 +260,14 @@ class CustodyTest {
             assertThat(keeper.missing.contains(keeper.run("monday"))).isTrue();
         }
         try (Keeper rebuilt = founding("rebuilt")) {
-            assertThat(rebuilt.custody.recover(false)).isEqualTo(3);
+            assertThat(rebuilt.recover(false)).isEqualTo(3);
             rebuilt.retire("monday");
             assertThat(warehouse.resolve("monday")).doesNotExist();
 
             Files.writeString(
                     Files.createDirectory(warehouse.resolve("unknown")).resolve("_run.json"), "{");
             assertThat(rebuilt.problem()).contains("unknown/_run.json is damaged");
-            assertThatThrownBy(() -> rebuilt.custody.recover(true)).hasMessageContaining("move it away");
+            assertThatThrownBy(() -> rebuilt.recover(true)).hasMessageContaining("move it away");
         }
     }
 
@@ -269,8 +277,8 @@ class CustodyTest {
             keeper.bill("monday");
             String last = keeper.services.warehouse().records().names("log-").getLast();
             Files.writeString(warehouse.resolve(".reckon").resolve(last), "");
-            assertThat(keeper.problem()).contains("0000000002.json is damaged", "--accept-loss");
-            keeper.custody.recover(true);
+            assertThat(keeper.problem()).contains("0000000003.json is damaged", "--accept-loss");
+            keeper.recover(true);
             assertThat(keeper.bill("tuesday")).isEqualTo(3);
         }
     }
@@ -289,7 +297,7 @@ class CustodyTest {
             assertThat(warehouse.resolve("monday")).doesNotExist();
         }
         try (Keeper rebuilt = founding("rebuilt")) {
-            rebuilt.custody.recover(false);
+            rebuilt.recover(false);
             assertThat(rebuilt.run("monday").retention()).isNotEqualTo(Retention.KEPT);
         }
     }
@@ -305,7 +313,7 @@ class CustodyTest {
             PathUtils.deleteDirectory(warehouse);
             copy(root.resolve("backup"), warehouse);
 
-            publisher.recover(true);
+            publisher.recover(new Recovery.Choices(true, null, null));
             assertThat(keeper.services.warehouse().receipts())
                     .anyMatch(receipt -> receipt.key().equals("tuesday") && receipt.retention() == Retention.RETIRED);
         }
@@ -331,7 +339,7 @@ class CustodyTest {
             Path identity = Files.writeString(warehouse.resolve(".reckon/identity.json"), "");
             assertThatThrownBy(keeper.custody::verify).hasMessageContainingAll("identity.json is damaged", "delete it");
             Files.delete(identity);
-            keeper.custody.recover(true);
+            keeper.recover(true);
             assertThat(keeper.bill("tuesday")).isEqualTo(3);
             assertThat(keeper.missing.contains(keeper.run("monday"))).isFalse();
         }

@@ -98,19 +98,31 @@ final class Keeper implements AutoCloseable {
 
     /** With the ledger that the folder has, or by force if it has none. */
     static Keeper resuming(Path folder, Path warehouse) throws Exception {
-        return new Keeper(folder, new Shelf.Folder(warehouse), false);
+        return resuming(folder, new Shelf.Folder(warehouse));
+    }
+
+    static Keeper resuming(Path folder, Shelf shelf) throws Exception {
+        return new Keeper(folder, shelf, false);
     }
 
     /** Returns the run's id. */
     String admit(String key) {
+        return admit(key, true);
+    }
+
+    private String admit(String key, boolean draws) {
         long now = System.currentTimeMillis();
-        Reply admitted = majority.require(new Command.Admit(key, key + now, true, false, now, 0, new byte[1]));
+        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, false, now, 0, new byte[1]));
         return ((Reply.Admitted) admitted).run().id();
     }
 
     /** Commits a run that draws two numbers. */
     Publication commit(String key) throws IOException {
-        String id = admit(key);
+        return commit(key, Map.of("INV", 2L));
+    }
+
+    Publication commit(String key, Map<String, Long> drawn) throws IOException {
+        String id = admit(key, !drawn.isEmpty());
         String file = Warehouse.stagingOf(shelf.address()) + "/" + id
                 + (shelf instanceof Shelf.Bucket ? "/bills/rows.parquet" : "/rows.parquet");
         shelf.write(file, key);
@@ -119,7 +131,7 @@ final class Keeper implements AutoCloseable {
                 term,
                 0,
                 majority.read(LedgerView::series),
-                new TreeMap<>(Map.of("INV", 2L)),
+                new TreeMap<>(drawn),
                 List.of(new OutputFile("bills", file, 2, key.length())),
                 "{}"));
         return majority.read(LedgerView::unpublished).getLast();
@@ -133,6 +145,10 @@ final class Keeper implements AutoCloseable {
         majority.require(new Command.MarkPublished(
                 run.receipt().runId(), custody.publish(run).orElseThrow()));
         return run.receipt().drawn().get("INV").first();
+    }
+
+    int recover(boolean acceptLoss) {
+        return custody.recover(new Recovery.Choices(acceptLoss, List.of(), List.of()));
     }
 
     void retire(String key) {

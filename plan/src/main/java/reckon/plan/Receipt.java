@@ -1,7 +1,9 @@
 package reckon.plan;
 
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What the warehouse records of a published run: enough to rebuild the ledger's record of it. It is a stored format.
@@ -34,14 +36,18 @@ public record Receipt(
     }
 
     public Receipt with(Retention newRetention) {
-        return with(profile, newRetention);
+        return with(profile, newRetention, drawn, seriesEnds);
     }
 
     public Receipt with(RunProfile newProfile) {
-        return with(newProfile, retention);
+        return with(newProfile, retention, drawn, seriesEnds);
     }
 
-    private Receipt with(RunProfile newProfile, Retention newRetention) {
+    private Receipt with(
+            RunProfile newProfile,
+            Retention newRetention,
+            SortedMap<String, Numbers> newDrawn,
+            SortedMap<String, Long> newEnds) {
         return new Receipt(
                 ledgerId,
                 logIndex,
@@ -50,11 +56,21 @@ public record Receipt(
                 digest,
                 drawsNumbers,
                 admittedAtMillis,
-                drawn,
-                seriesEnds,
+                newDrawn,
+                newEnds,
                 summary,
                 newProfile,
                 newRetention);
+    }
+
+    /** Whether series that stand at these ends have given out any of its numbers. */
+    public boolean isCountedIn(Map<String, Long> ends) {
+        return drawn.entrySet().stream().anyMatch(own -> own.getValue().first() <= ends.getOrDefault(own.getKey(), 0L));
+    }
+
+    /** Of a void run whose numbers go to later runs. */
+    public Receipt withoutNumbers() {
+        return with(profile, Retention.VOID, new TreeMap<>(), new TreeMap<>());
     }
 
     /** @param created whether the series did not exist before */

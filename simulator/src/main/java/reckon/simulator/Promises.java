@@ -34,6 +34,9 @@ final class Promises {
     }
 
     void beforeApply(Command command, LedgerView ledger) {
+        if (ledger.series().getOrDefault(TaskModel.SERIES, 0L) > lastNumber) {
+            throw new BrokenPromise("The series shows numbers of a run that is not visible");
+        }
         if (command instanceof Command.Publish publish) {
             ledger.execution(publish.runId())
                     .ifPresent(execution -> agreedAtCommit.put(

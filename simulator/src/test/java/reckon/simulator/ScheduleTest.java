@@ -28,7 +28,7 @@ class ScheduleTest {
         Scenario night = schedule.on(MACHINES, 1, 3).run();
         assertThat(night.seconds()).isLessThan(Schedule.UNTIL_AFTER_PUBLICATION);
         assertThat(night.simulation.workers()).anyMatch(worker -> worker.store.pages > 0);
-        var series = night.simulation.consensus.view().series();
+        var series = night.simulation.consensus.view().committedSeries();
         night.simulation.events.runUntil(() -> false, Schedule.UNTIL_AFTER_PUBLICATION);
         night.simulation.checkScratchIsCollected();
         assertThat(night.simulation.consensus.view().series()).isEqualTo(series);

@@ -58,6 +58,27 @@ public record PublishedFile(String key, String path, OutputFile written) {
         });
     }
 
+    /** The files as they are now, with checksums. It reads all of their bytes. */
+    public static List<OutputFile> summed(String warehouse, List<PublishedFile> files) {
+        Store store = Store.at(warehouse, true);
+        return Parallel.map(files, store.parallelism(), file -> {
+            Store.Entry entry = file.entryIn(store);
+            OutputFile written = file.written;
+            return Failures.reading(file.path, () -> {
+                try (OpenFile open = store.open(entry)) {
+                    return new OutputFile(
+                            written.table(),
+                            written.location(),
+                            written.rows(),
+                            written.bytes(),
+                            Tail.checksumOf(tailOf(open)),
+                            file.checksumOf(open),
+                            entry.modifiedMillis());
+                }
+            });
+        });
+    }
+
     void require(Supplier<Boolean> isSound) {
         if (!Failures.reading(path, isSound)) {
             throw damaged("has changed since it was published");
@@ -69,9 +90,13 @@ public record PublishedFile(String key, String path, OutputFile written) {
         if (written.checksum() == null) {
             return written.tailChecksum() == null || written.tailChecksum() == Tail.checksumOf(tailOf(open));
         }
+        return checksumOf(open) == written.checksum();
+    }
+
+    private int checksumOf(OpenFile open) {
         ReadHash hash = new ReadHash(open.size());
         hash.complete(open, 0, open.size());
-        return hash.result(path, FileRead.NO_STAMP).crc() == written.checksum();
+        return hash.result(path, FileRead.NO_STAMP).crc();
     }
 
     static byte[] tailOf(OpenFile open) {

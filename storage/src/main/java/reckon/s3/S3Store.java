@@ -282,9 +282,18 @@ public final class S3Store {
 
     /** Returns false if the object exists, which may be the work of this call's own first try. */
     public boolean create(S3Address object, byte[] bytes) {
+        return putIf(object, bytes, request -> request.ifNoneMatch("*"));
+    }
+
+    /** Does nothing unless the object still has that version. */
+    public void replace(S3Address object, String version, byte[] bytes) {
+        var _ = putIf(object, bytes, request -> request.ifMatch(version));
+    }
+
+    private boolean putIf(S3Address object, byte[] bytes, Consumer<PutObjectRequest.Builder> condition) {
         RequestBody body = RequestBody.fromBytes(bytes);
         PutObjectRequest request =
-                uploads.request(object, body).ifNoneMatch("*").build();
+                uploads.request(object, body).applyMutation(condition).build();
         return gateways.race("write " + object, client -> {
             try {
                 Uploads.confirmed(client.putObject(request, body).eTag());

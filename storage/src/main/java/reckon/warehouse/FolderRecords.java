@@ -15,7 +15,11 @@ import reckon.s3.S3Store;
 record FolderRecords(FolderLayout layout, Path folder, Disk disk, Drafts drafts) implements Records {
     @Override
     public boolean create(String name, byte[] bytes) {
-        Path target = folder.resolve(name);
+        return createAt(folder.resolve(name), bytes);
+    }
+
+    /** @param target among the records, or beside them */
+    boolean createAt(Path target, byte[] bytes) {
         try {
             if (!folder.equals(layout.records())) {
                 disk.createFolders(folder);

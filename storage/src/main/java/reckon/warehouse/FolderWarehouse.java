@@ -28,6 +28,7 @@ import reckon.plan.TaskReport.OutputFile;
 /**
  * Each publisher links the named files into a draft of its own, and renames that into place. A rename onto a folder
  * that has contents fails, so of several publishers exactly one wins, and the others find the same run there.
+ * A rename onto a file fails too, so a void run's marker is a file.
  */
 final class FolderWarehouse implements Warehouse {
     private static final int FILES_A_THREAD = 64;
@@ -50,6 +51,7 @@ final class FolderWarehouse implements Warehouse {
     public void checkPlaceOf(String key) {
         Path place = layout.run(key);
         try {
+            markerAt(place).ifPresent(marker -> marker.checkHasKey(key, place.toString()));
             // A rename replaces an empty folder, but no link.
             if (Files.isRegularFile(place)
                     || ((Files.isSymbolicLink(place) || !disk.list(place).isEmpty())
@@ -122,6 +124,42 @@ final class FolderWarehouse implements Warehouse {
                 disk.rename(target, draft);
                 throw e;
             }
+        }
+    }
+
+    @Override
+    public boolean bar(Receipt receipt) {
+        Path place = layout.run(receipt.key());
+        try {
+            var _ = records()
+                    .createAt(place, Manifest.marker(receipt.withoutNumbers()).bytes());
+            boolean isBarred = isBarred(receipt);
+            if (!isBarred && !holds(place, receipt, false)) {
+                throw Manifest.inTheWayOfAMarker(place.toString());
+            }
+            return isBarred;
+        } catch (IOException e) {
+            throw ReckonException.of("read " + place, e);
+        }
+    }
+
+    @Override
+    public boolean isBarred(Receipt receipt) {
+        return markerAt(layout.run(receipt.key()))
+                .filter(marker -> marker.isOf(receipt))
+                .isPresent();
+    }
+
+    private static Optional<Manifest> markerAt(Path place) {
+        if (!Files.isRegularFile(place)) {
+            return Optional.empty();
+        }
+        try (InputStream in = Files.newInputStream(place)) {
+            return Optional.of(Manifest.read(in, place.toString(), false)).filter(Manifest::isMarker);
+        } catch (ReckonException noMarker) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw ReckonException.of("read " + place, e);
         }
     }
 
@@ -272,7 +310,7 @@ final class FolderWarehouse implements Warehouse {
     }
 
     @Override
-    public Records records() {
+    public FolderRecords records() {
         return new FolderRecords(layout, layout.records(), disk, drafts);
     }
 
@@ -289,6 +327,9 @@ final class FolderWarehouse implements Warehouse {
     @Override
     public Optional<Published> find(String key) {
         Path folder = layout.run(key);
+        if (Files.isRegularFile(folder)) {
+            return Optional.empty();
+        }
         try {
             return read(folder, true)
                     .map(manifest -> new Published(
@@ -297,7 +338,8 @@ final class FolderWarehouse implements Warehouse {
                             manifest.files().stream()
                                     .map(file -> file.at(
                                             folder.resolve(file.location()).toString()))
-                                    .toList()));
+                                    .toList()))
+                    .map(new LateChecksums(records())::addTo);
         } catch (IOException e) {
             throw ReckonException.of("read " + folder, e);
         }

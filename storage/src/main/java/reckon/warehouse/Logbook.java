@@ -47,8 +47,8 @@ public final class Logbook {
 
     /**
      * @param nonce tells a writer its own entry from an equal one
-     * @param series the last number that any ledger is known to have used
-     * @param run one that is to be published, or that is void; null for a takeover, a new series or amendments
+     * @param series the last number that anyone may have seen, which leaves out those of a run that is not visible yet
+     * @param run one that is to be published, or that is void; null for a takeover, series that have moved, or amendments
      * @param amendments to the unique indexes
      */
     public record Entry(
@@ -274,7 +274,8 @@ public final class Logbook {
         return identity().orElseThrow(() -> vanished(IDENTITY));
     }
 
-    private static SortedMap<String, Long> merged(SortedMap<String, Long> before, SortedMap<String, Long> series) {
+    /** The further end of each series. */
+    public static SortedMap<String, Long> merged(SortedMap<String, Long> before, SortedMap<String, Long> series) {
         SortedMap<String, Long> all = new TreeMap<>(series);
         before.forEach((name, end) -> all.merge(name, end, Math::max));
         return Collections.unmodifiableSortedMap(all);

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import reckon.plan.Json;
 import reckon.plan.Receipt;
 import reckon.plan.ReckonException;
+import reckon.plan.Retention;
 import reckon.plan.StoredFormat;
 import reckon.plan.TaskReport.OutputFile;
 import tools.jackson.core.JacksonException;
@@ -27,6 +28,19 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
 
     Manifest(Receipt receipt, List<OutputFile> files) {
         this(FORMAT.version(), receipt, files);
+    }
+
+    /** What keeps the place of a run that is retired or void. A reader who takes it for a manifest finds no files. */
+    static Manifest marker(Receipt ended) {
+        return new Manifest(ended, List.of());
+    }
+
+    boolean isMarker() {
+        return receipt.retention() == Retention.RETIRED || receipt.retention() == Retention.VOID;
+    }
+
+    boolean isOf(Receipt run) {
+        return receipt.runId().equals(run.runId());
     }
 
     byte[] bytes() {
@@ -77,6 +91,12 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
 
     /** A run may have been moved or copied to another key's place, and some file systems ignore case. */
     void checkHasKey(String key, String location) {
+        if (receipt.retention() == Retention.VOID) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "Run '%s' is void, and %s keeps its place. Submit the night under a new key."
+                            .formatted(receipt.key(), location));
+        }
         if (!receipt.key().equals(key)) {
             throw new ReckonException(
                     ReckonException.Kind.USAGE,
@@ -93,5 +113,14 @@ record Manifest(int format, Receipt receipt, List<OutputFile> files) {
                     "%s holds run %s of key '%s', so run %s cannot be published there. Move it away."
                             .formatted(location, receipt.runId(), receipt.key(), wanted.runId()));
         }
+        if (isMarker()) {
+            throw new ReckonException(ReckonException.Kind.DATA, location + " marks its run as given up");
+        }
+    }
+
+    static ReckonException inTheWayOfAMarker(String location) {
+        return new ReckonException(
+                ReckonException.Kind.USAGE,
+                location + " is not this run's, and lies where its marker must. Move it away.");
     }
 }

@@ -21,7 +21,10 @@ import reckon.plan.TaskReport.OutputFile;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
-/** A run becomes visible by one object, its manifest, which is written only if its key has none. */
+/**
+ * A run becomes visible by one object, its manifest, which is written only if its key has none. The store may carry out a
+ * request at any later time, so that object is never deleted: a marker takes its place, on which such a write fails.
+ */
 final class S3Warehouse implements Warehouse {
     private static final Logger LOG = LoggerFactory.getLogger(S3Warehouse.class);
 
@@ -41,7 +44,7 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public void checkPlaceOf(String key) {
-        read(layout.manifest(key), false).ifPresent(manifest -> manifest.checkHasKey(key, locationOf(key)));
+        readAny(layout.manifest(key), false).ifPresent(manifest -> manifest.checkHasKey(key, locationOf(key)));
     }
 
     @Override
@@ -51,16 +54,46 @@ final class S3Warehouse implements Warehouse {
         S3Address address = layout.manifest(receipt.key());
         Manifest own = new Manifest(receipt, layout.here(publication.files()));
         // Looking first also guards a store that ignores the condition on the write.
-        if (read(address, false).isPresent() || !store.create(address, own.bytes())) {
-            Manifest found = read(address, true)
+        if (readAny(address, false).isPresent() || !store.create(address, own.bytes())) {
+            Manifest found = readAny(address, true)
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"));
             found.checkIsOf(receipt, address.toString());
             // An earlier leader's write can land after the run has lost those files and has been made again.
             if (!found.files().equals(own.files()) && !isWhole(found) && isWhole(own)) {
-                store.put(address, own.bytes());
+                rewrite(own);
             }
         }
+    }
+
+    /** Only over the version that was a manifest of this run, and so never over a marker. */
+    private void rewrite(Manifest manifest) {
+        S3Address address = layout.manifest(manifest.receipt().key());
+        store.head(address)
+                .filter(_ -> read(address, false)
+                        .filter(found -> found.isOf(manifest.receipt()))
+                        .isPresent())
+                .ifPresent(found -> store.replace(address, found.version(), manifest.bytes()));
+    }
+
+    @Override
+    public boolean bar(Receipt receipt) {
+        S3Address address = layout.manifest(receipt.key());
+        if (readAny(address, false).isEmpty()) {
+            var _ = store.create(
+                    address, Manifest.marker(receipt.withoutNumbers()).bytes());
+        }
+        return readAny(address, false)
+                .filter(found -> found.isOf(receipt))
+                .orElseThrow(() -> Manifest.inTheWayOfAMarker(address.toString()))
+                .isMarker();
+    }
+
+    @Override
+    public boolean isBarred(Receipt receipt) {
+        return readAny(layout.manifest(receipt.key()), false)
+                .filter(found -> found.isOf(receipt) && found.isMarker())
+                .isPresent();
     }
 
     @Override
@@ -83,7 +116,7 @@ final class S3Warehouse implements Warehouse {
     @Override
     public void retire(Receipt receipt) {
         new Tombstones(records()).add(receipt);
-        deleteManifest(receipt);
+        mark(receipt);
         // What is left of a void run is waste like any other, and a store that keeps it must not hold the run up.
         if (receipt.retention() == Retention.VOID) {
             tidy(receipt.runId(), List.of());
@@ -92,13 +125,15 @@ final class S3Warehouse implements Warehouse {
         }
     }
 
-    private void deleteManifest(Receipt receipt) {
+    private void mark(Receipt receipt) {
         S3Address address = layout.manifest(receipt.key());
         Contents place = contentsOf(List.of(Names.encode(receipt.key())));
         // With a damaged manifest a void run's place is someone else's, and a published run's is its own.
         if (place.receipts().stream().anyMatch(found -> found.runId().equals(receipt.runId()))
                 || (place.isDamaged(receipt.key()) && receipt.retention() != Retention.VOID)) {
-            store.delete(address);
+            store.put(address, Manifest.marker(receipt).bytes());
+        } else if (store.head(address).isEmpty()) {
+            var _ = store.create(address, Manifest.marker(receipt).bytes());
         }
     }
 
@@ -120,7 +155,8 @@ final class S3Warehouse implements Warehouse {
     @Override
     public Optional<Published> find(String key) {
         return read(layout.manifest(key), true)
-                .map(manifest -> new Published(locationOf(key), manifest.receipt(), layout.here(manifest.files())));
+                .map(manifest -> new Published(locationOf(key), manifest.receipt(), layout.here(manifest.files())))
+                .map(new LateChecksums(records())::addTo);
     }
 
     @Override
@@ -163,8 +199,8 @@ final class S3Warehouse implements Warehouse {
             }
             sweeps.putOff(runId);
         }
-        // A manifest beside its tombstone: a request that lost its race was carried out after the run had gone.
-        returned.forEach(this::deleteManifest);
+        // A manifest beside its tombstone: a backup has brought it back.
+        returned.forEach(this::mark);
     }
 
     private void tidyPublished(Receipt receipt) {
@@ -176,7 +212,7 @@ final class S3Warehouse implements Warehouse {
                         Manifest here = new Manifest(manifest.receipt(), layout.here(manifest.files()));
                         // Direct readers of a warehouse that was copied would follow it to the original.
                         if (!here.equals(manifest) && isWhole(here)) {
-                            store.put(address, here.bytes());
+                            rewrite(here);
                         }
                         tidy(receipt.runId(), here.files());
                     });
@@ -234,6 +270,10 @@ final class S3Warehouse implements Warehouse {
     }
 
     private Optional<Manifest> read(S3Address address, boolean withFiles) {
+        return readAny(address, withFiles).filter(found -> !found.isMarker());
+    }
+
+    private Optional<Manifest> readAny(S3Address address, boolean withFiles) {
         return store.parse(address, in -> Manifest.read(in, address.toString(), withFiles));
     }
 }

@@ -71,6 +71,15 @@ public interface Warehouse {
     /** Makes a committed run visible, whole and durably, unless it already is. The {@link Logbook} must have it first. */
     void publish(Publication publication);
 
+    /**
+     * Puts a marker into a committed run's place, so that no write or rename that comes late can make it visible. Returns
+     * false if the run's manifest came first, and fails if something else is there.
+     */
+    boolean bar(Receipt receipt);
+
+    /** Whether the run's place holds its marker. */
+    boolean isBarred(Receipt receipt);
+
     /** Records a run as retired or void, as its receipt says, and then deletes whatever is left of its files. */
     void retire(Receipt receipt);
 

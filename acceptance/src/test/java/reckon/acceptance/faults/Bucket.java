@@ -169,10 +169,10 @@ final class Bucket implements Shelves {
         SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>();
         for (S3Store.Listed manifest : visible) {
             String key = Path.of(manifest.address().key()).getName(1).toString();
-            SortedMap<String, Long> files = runs.computeIfAbsent(key, _ -> new TreeMap<>());
+            // One without files only keeps the place of a run that is retired or void.
             for (S3Address object : manifests.computeIfAbsent(manifest, this::filesOf)) {
                 String name = Shelves.nameOf(object.key());
-                files.put(name, checksums.getOrDefault(object, UNREADABLE));
+                runs.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, checksums.getOrDefault(object, UNREADABLE));
                 each.accept(object, copies.resolve(key).resolve(name));
             }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.client.Client;
 
 /** Two copies of one coordinator's folder stand for a leader that is cut off as it commits, and for its successor. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -27,38 +30,59 @@ class FormerLeadersLogTest {
     @Test
     void aRunThatTheLostMajorityCancelledIsNotPublished() throws IOException {
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
-            commitAndCancel(cluster, true);
+            commitAndCancel(cluster);
             assertThatThrownBy(() -> cluster.client().post("/v1/coordinators/catch-up", Map.of()))
-                    .hasMessageContainingAll("'night'", "empty folders");
+                    .hasMessageContainingAll("cancelled since", "--discard 'night'");
+            assertThat(cluster.call("coordinator", "recover", "--publish", "night")
+                            .expect(1)
+                            .err())
+                    .contains("cancelled since");
 
-            cluster.coordinator.kill();
-            Files.move(disk(), folder.resolve("given-up"));
-            cluster.coordinator.start();
-            assertThat(cluster.client().get("/v1/node")).isPresent();
-            cluster.call("coordinator", "recover").expect(0);
+            cluster.call("coordinator", "recover", "--discard", "night").expect(0);
             assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(2);
             assertThat(cluster.bill("next", "INV")).isEqualTo(3);
             assertThat(warehouse().resolve("night")).doesNotExist();
         }
     }
 
-    @Test
-    void norIsOneThatItCancelledWhileTheWarehouseTookNoWrites() throws IOException {
-        try (Outpost cluster = Outpost.on(folder, warehouse())) {
-            commitAndCancel(cluster, false);
-            cluster.client().post("/v1/coordinators/catch-up", Map.of());
-            String state = cluster.awaitEnd("night").path("state").asString();
-            ExpectedToFail.because(
-                    "nothing is left that knows of the cancellation",
-                    () -> assertThat(state).isNotEqualTo("published"));
+    /** Nothing is left that could tell whether the lost majority cancelled it. */
+    @ParameterizedTest
+    @CsvSource({"--discard, failed", "--publish, published"})
+    void theOperatorDecidesIfTheWarehouseTookNoWrites(String choice, String state) throws IOException {
+        try (Trial trial = new Trial("unrecorded" + choice)) {
+            Cluster cluster = trial.cluster;
+            trial.start(1, 1);
+            var _ = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
+            String id = cluster.status().path("warehouse").path("id").asString();
+            Path entry = Files.createSymbolicLink(
+                    cluster.warehouse().resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
+            Client client = cluster.client(Wait.LIMIT);
+            client.post("/v1/runs", Job.of("night", Pipeline.RECEIPTS).request(trial.input));
+            Wait.until("the run is committed", () -> stateOfNight(client).equals("committed"));
+            List<Node> followers = cluster.followersOf(cluster.leader());
+            trial.faults.kill(cluster.coordinators);
+            trial.faults.wipe(followers);
+            Files.delete(entry);
+            trial.faults.revive(cluster.coordinators);
+
+            assertThat(cluster.call("coordinator", "recover").expect(1).err()).contains("'night'", choice);
+            assertThat(cluster.warehouse().resolve("night")).doesNotExist();
+            cluster.call("coordinator", "recover", choice, "night").expect(0);
+            Wait.until("the run is " + state, () -> stateOfNight(client).equals(state));
+            var _ = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
+            assertThat(Files.exists(cluster.warehouse().resolve("night"))).isEqualTo(state.equals("published"));
         }
     }
 
+    private static String stateOfNight(Client client) {
+        return client.get("/v1/runs/night").orElseThrow().path("state").asString();
+    }
+
     /** Leaves the former leader running. */
-    private void commitAndCancel(Outpost cluster, boolean takesWrites) throws IOException {
+    private void commitAndCancel(Outpost cluster) throws IOException {
         cluster.bill("monday", "INV");
         cluster.submit("endless", ENDLESS, Map.of());
-        String night = cluster.submit("night", "INV").path("run_id").asString();
+        cluster.submit("night", "INV");
         String id = cluster.status().path("warehouse").path("id").asString();
         cluster.coordinator.kill();
         FileUtils.copyDirectory(disk().toFile(), folder.resolve("successor").toFile());
@@ -66,7 +90,7 @@ class FormerLeadersLogTest {
         cluster.coordinator.start();
         // This waits until the leader has read the logbook.
         cluster.submit("night", "INV");
-        Path entry = block("log-" + id + "-0000000003.json");
+        Path entry = block("log-" + id + "-0000000004.json");
         String endless = cluster.client()
                 .post("/v1/runs/endless/cancel", Map.of())
                 .path("run_id")
@@ -81,14 +105,13 @@ class FormerLeadersLogTest {
         Files.move(folder.resolve("successor"), disk());
         cluster.coordinator.start();
         cluster.submit("night", "INV");
-        Path blocked = block(takesWrites ? "unused" : "failed-" + night);
+
         assertThat(cluster.client()
                         .post("/v1/runs/night/cancel", Map.of())
                         .path("state")
                         .asString())
                 .isEqualTo("failed");
         cluster.coordinator.kill();
-        Files.delete(blocked);
 
         Files.move(disk(), folder.resolve("lost"));
         Files.move(folder.resolve("former"), disk());

@@ -146,10 +146,10 @@ final class HistoryCheck {
         return oldLedgers.stream().anyMatch(old -> span.start() <= old.span().end());
     }
 
-    /** A recovery may lose a run until its numbers have been shown. */
+    /** A recovery may lose a run until the warehouse has recorded its commit. */
     private void report(Event.Span span, Event.Run run) {
-        if (run.isWithheld() && !run.series().isEmpty()) {
-            broke(Violation.Promise.NEVER_CHANGES_OR_REPEATS, run + " shows numbers that are not recorded", span);
+        if (run.committed() && !run.state().equals("published") && !run.series().isEmpty()) {
+            broke(Violation.Promise.NEVER_CHANGES_OR_REPEATS, run + " has numbers, and is not published", span);
         }
         if (run.isWithheld() && isBeforeARecovery(span)) {
             return;
@@ -313,7 +313,7 @@ final class HistoryCheck {
             boolean wonInTheEnd = last != null && last.committed() && last.id().equals(run.id());
             if (run.committed()
                     && !(wonInTheEnd
-                            && (run.isWithheld()
+                            && (!run.state().equals("published")
                                     || Objects.requireNonNull(last).series().equals(run.series())))) {
                 broke(Violation.Promise.NEVER_CHANGES_OR_REPEATS, run + " ended as " + last, report.span());
             } else if (run.state().equals("failed") && wonInTheEnd) {
@@ -327,7 +327,7 @@ final class HistoryCheck {
 
     /**
      * At every moment, each series runs from 1 to its end through the numbers that are shown, without a gap or an overlap.
-     * So its end leaves out those that are withheld.
+     * Only published runs show any, so a void run must leave no gap.
      */
     private void numbersFollowEachOther() {
         for (Event.Status status : statuses) {

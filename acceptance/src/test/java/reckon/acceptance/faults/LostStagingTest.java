@@ -17,7 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.acceptance.known.ExpectedToFail;
 
 /** Runs that are committed, and whose files are gone before they become visible. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -52,7 +51,7 @@ class LostStagingTest {
     }
 
     @Test
-    void runThatCannotBeMadeAgainIsMadeVoidForAllToSeeAndKeepsItsNumbers() throws IOException {
+    void runThatCannotBeMadeAgainIsMadeVoidForAllToSeeAndLeavesNoGap() throws IOException {
         try (Outpost cluster = Outpost.on(folder.resolve("old"), warehouse())) {
             holdAfterCommit(cluster);
             Files.writeString(cluster.input.resolve("monday.csv"), "item\nother\n");
@@ -64,28 +63,25 @@ class LostStagingTest {
             assertThat(cluster.status().path("warehouse").path("problem").asString(""))
                     .contains("reckon void monday");
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
-                    .hasMessageContaining("behind 'monday'");
+                    .hasMessageContaining("cannot be made void");
 
-            assertThat(cluster.call("void", "monday").expect(0).out()).contains("INV 1 to 2");
-            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+            assertThat(cluster.call("void", "monday").expect(0).out()).contains("used no numbers");
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(1);
             assertThat(cluster.status().path("warehouse").has("problem")).isFalse();
             assertThatThrownBy(() -> cluster.client().post("/v1/runs/tuesday/void", Map.of()))
                     .hasMessageContaining("tuesday");
             assertThatThrownBy(() -> cluster.submit("monday", "INV")).hasMessageContaining("is void");
             assertThat(warehouse().resolve(".reckon/void-monday.json"))
                     .content()
-                    .contains("VOID", "INV");
+                    .contains("VOID");
         }
         try (Outpost rebuilt = Outpost.on(folder.resolve("new"), warehouse())) {
             rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
             assertThat(rebuilt.awaitRun("monday", "state", "void").path("error").asString())
-                    .contains("INV 1 to 2");
+                    .contains("used no numbers");
             Files.writeString(rebuilt.input.resolve("monday-2.csv"), "item\nmonday-a\nmonday-b\n");
-            assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(5);
-            assertThat(bills()).containsExactly("3,tuesday-a", "4,tuesday-b", "5,monday-a", "6,monday-b");
-            ExpectedToFail.because(
-                    "a committed run that has lost both its files and its input leaves a gap in the numbers",
-                    () -> assertThat(bills().getFirst()).startsWith("1,"));
+            assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(3);
+            assertThat(bills()).containsExactly("1,tuesday-a", "2,tuesday-b", "3,monday-a", "4,monday-b");
         }
     }
 
@@ -115,7 +111,7 @@ class LostStagingTest {
             Files.createFile(warehouse().resolve("monday"));
             cluster.client().post("/v1/runs/endless/cancel", Map.of());
             assertThatThrownBy(other::join).hasMessageContaining("large.csv has changed");
-            cluster.awaitRun("tuesday", "state", "committed");
+            cluster.awaitRun("monday", "state", "committed");
 
             Files.writeString(file, text);
             loseStaging();
@@ -135,7 +131,10 @@ class LostStagingTest {
         cluster.submit("tuesday", "INV");
         Files.createFile(warehouse().resolve("monday"));
         cluster.client().post("/v1/runs/endless/cancel", Map.of());
-        cluster.awaitRun("tuesday", "state", "committed");
+        assertThat(cluster.awaitRun("monday", "state", "committed").path("series"))
+                .isEmpty();
+        assertThat(cluster.status().path("series")).isEmpty();
+        cluster.awaitRun("tuesday", "waiting_for", "'monday', which is numbering");
     }
 
     private void loseStaging() throws IOException {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.client.NoMajorityException;
 import tools.jackson.databind.JsonNode;
@@ -63,9 +63,13 @@ class OldLedgerTest {
                             .path("problem")
                             .asString("")
                             .contains("not mounted"));
-            ExpectedToFail.because(
-                    "without its warehouse a ledger cannot tell that it is old",
-                    () -> assertThat(blind.path("series").path("INV").asLong(4)).isEqualTo(4));
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
+            for (JsonNode status : List.of(blind, cluster.status())) {
+                assertThat(status.path("series")).isEmpty();
+                assertThat(status.path("runs")).isEmpty();
+                assertThat(status.path("error").asString()).contains("has not been compared");
+            }
             Files.move(folder.resolve("away"), warehouse);
 
             cluster.client().post("/v1/coordinators/catch-up", Map.of());

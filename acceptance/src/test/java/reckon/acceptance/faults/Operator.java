@@ -51,7 +51,11 @@ final class Operator {
         loss.run();
         startAndHear(cluster.coordinators);
         trial.history.add(new Event.Asked(trial.history.now(), "recover"));
-        insist("coordinator", "recover");
+        // Nobody was shown the numbers of a commit that the warehouse lacks, and its client submits it again.
+        Stream<String> discards = History.only(Event.Submitted.class, trial.history.events()).stream()
+                .map(sent -> "--discard=" + sent.job().key())
+                .distinct();
+        insist(Stream.concat(Stream.of("coordinator", "recover"), discards).toArray());
         trial.history.add(new Event.OldLedger(trial.history.since(start)));
     }
 

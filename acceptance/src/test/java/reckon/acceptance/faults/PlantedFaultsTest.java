@@ -76,13 +76,14 @@ class PlantedFaultsTest {
         Event.Status last = History.only(Event.Status.class, sound).getLast();
         Event.Run twin = last.runs().getFirst();
         List<Event.Run> runs = new ArrayList<>(last.runs());
-        runs.add(new Event.Run("twin", "twin", "committed", twin.series(), ""));
+        runs.add(new Event.Run("twin", "twin", "published", twin.series(), ""));
         assertThat(HistoryCheck.of(with(new Event.Status(last.span(), "c1", runs, last.series()))))
                 .anyMatch(violation -> violation.detail().contains("a gap or a repeat"));
     }
 
-    @Test
-    void numbersThatAreShownBeforeTheWarehouseHasThem() {
+    @ParameterizedTest
+    @ValueSource(strings = {Event.Run.WITHHELD, "committed", "void"})
+    void numbersOfARunThatIsNotVisible(String state) {
         Event.Status last = History.only(Event.Status.class, sound).getLast();
         Event.Run second = last.runs().stream()
                 .filter(run -> run.key().equals("second"))
@@ -90,11 +91,11 @@ class PlantedFaultsTest {
                 .orElseThrow();
         Function<SortedMap<String, Event.Numbers>, List<Violation>> withheld = shown -> {
             List<Event.Run> runs = new ArrayList<>(last.runs());
-            runs.set(runs.indexOf(second), new Event.Run(second.key(), second.id(), Event.Run.WITHHELD, shown, ""));
+            runs.set(runs.indexOf(second), new Event.Run(second.key(), second.id(), state, shown, ""));
             return HistoryCheck.of(with(new Event.Status(last.span(), "c1", runs, last.series())));
         };
         assertThat(withheld.apply(second.series()))
-                .anyMatch(violation -> violation.detail().contains("shows numbers that are not recorded"));
+                .anyMatch(violation -> violation.detail().contains("has numbers, and is not published"));
         assertThat(withheld.apply(new TreeMap<>()))
                 .anyMatch(violation -> violation.detail().contains("do not end where their runs do"));
     }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Endpoint;
 
 /** The next poll of a cancelled submission and a new submission are the same bytes. */
@@ -36,15 +35,23 @@ class PollWithoutTicketTest {
                             .path("error")
                             .asString())
                     .isEqualTo("Cancelled");
+            cluster.coordinator.kill();
+            cluster.coordinator.start();
             cluster.awaitRun("night", "error", "Cancelled");
             cluster.startWorker("w0", List.of(), Map.of());
             cluster.awaitWorker("w0", worker -> worker.path("alive").asBoolean());
 
-            leader.call("/v1/runs?wait=600", night, Wait.LIMIT);
-            String state = cluster.awaitEnd("night").path("state").asString();
-            ExpectedToFail.because(
-                    "a poll without a ticket starts its key again",
-                    () -> assertThat(state).isEqualTo("failed"));
+            for (String poll : List.of("/v1/runs?wait=600", "/v1/runs", "/v1/runs?wait=600")) {
+                assertThat(leader.call(poll, night, Wait.LIMIT)
+                                .body()
+                                .path("error")
+                                .asString())
+                        .contains("Cancelled", "?ticket=");
+            }
+            assertThat(cluster.awaitEnd("night").path("error").asString()).isEqualTo("Cancelled");
+
+            leader.call("/v1/runs?ticket=new", night, Wait.LIMIT);
+            assertThat(cluster.awaitEnd("night").path("state").asString()).isEqualTo("published");
         }
     }
 }

@@ -81,7 +81,7 @@ class WarehouseIdentityTest {
             assertThatThrownBy(() -> cluster.submit("wednesday", "INV"))
                     .hasMessageContainingAll("not mounted", "lacks run");
             assertThat(cluster.call("status").out())
-                    .contains("Nothing can be published", "missing")
+                    .contains("Nothing can be published", "lacks run 'tuesday'", "Runs and series are unknown")
                     .doesNotContain(" published  ");
             assertThat(cluster.call("coordinator", "recover").expect(1).err()).contains("--accept-loss");
             assertThat(warehouse).isEmptyDirectory();
@@ -157,20 +157,21 @@ class WarehouseIdentityTest {
             String id = cluster.status().path("warehouse").path("id").asString();
             // A link to nothing is no entry, and none can be written in its place.
             Path next = Files.createSymbolicLink(
-                    warehouse.resolve(".reckon/log-" + id + "-0000000003.json"), folder.resolve("nothing"));
+                    warehouse.resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
             cluster.submit("tuesday", "INV");
             assertThat(cluster.awaitRun("tuesday", "state", "committed").path("series"))
                     .isEmpty();
             assertThat(cluster.status().path("series").path("INV").asLong()).isEqualTo(2);
             assertThat(cluster.call("series", "start", "INV", 9).expect(2).err())
-                    .contains("'INV' already exists", "not recorded")
+                    .contains("'INV' already exists, at 2")
                     .doesNotContain("4");
             cluster.submit("wednesday", "NEW");
-            cluster.awaitRun("wednesday", "state", "committed");
+            cluster.awaitRun("wednesday", "waiting_for", "'tuesday', which is numbering");
             assertThat(cluster.status().path("series").propertyNames()).containsExactly("INV");
 
             Files.delete(next);
             assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+            cluster.awaitEnd("wednesday");
             assertThat(cluster.status().path("series").toString()).isEqualTo("{\"INV\":4,\"NEW\":2}");
         }
     }

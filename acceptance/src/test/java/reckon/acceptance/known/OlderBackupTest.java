@@ -12,7 +12,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.acceptance.cluster.RunningCluster;
 
-/** What is left wrong when ledger and warehouse are both older than they were. */
+/** Ledger and warehouse are both older than they were. */
 @Execution(ExecutionMode.CONCURRENT)
 class OlderBackupTest {
     private static final String INVOICES = """
@@ -25,13 +25,20 @@ class OlderBackupTest {
     private static List<String> bill(RunningCluster cluster, int day) throws IOException {
         cluster.writeInput("orders.parquet", "SELECT 100 * " + day + " + range AS id FROM range(3)");
         return RunningCluster.table(
-                cluster.run("night-" + day, INVOICES, "--set", "day=2027-01-0" + day)
+                cluster.run(
+                                "night-" + day,
+                                INVOICES,
+                                "--set",
+                                "day=2027-01-0" + day,
+                                "--again",
+                                "--last-seen",
+                                "INV=" + 3 * (day - 1))
                         .expect(0)
                         .json(),
                 "invoices");
     }
 
-    /** Nothing that Reckon can read knows of the nights since. */
+    /** Only the caller knows of the nights since. */
     @Test
     void numbersThatWereSentOutSinceTheBackupAreNotDrawnAgain() throws IOException {
         Path backup = folder.resolve("backup");
@@ -49,9 +56,20 @@ class OlderBackupTest {
         FileUtils.moveDirectory(backup.toFile(), live.toFile());
 
         try (var cluster = new RunningCluster(folder)) {
-            List<String> next = bill(cluster, 3);
-            ExpectedToFail.because(
-                    "the series goes on from the backup", () -> assertThat(next).doesNotContainAnyElementsOf(sentOut));
+            assertThat(cluster.run(
+                                    "night-3",
+                                    INVOICES,
+                                    "--set",
+                                    "day=2027-01-03",
+                                    "--last-seen",
+                                    "INV=" + sentOut.getLast())
+                            .expect(2)
+                            .err())
+                    .contains("reckon series advance INV 6");
+            assertThat(cluster.call("series", "advance", "INV", 2).expect(2).err())
+                    .contains("never moves back");
+            cluster.call("series", "advance", "INV", 6).expect(0);
+            assertThat(bill(cluster, 3)).containsExactly("7", "8", "9");
         }
     }
 }

@@ -86,7 +86,8 @@ final class SmallCluster implements AutoCloseable {
                         null,
                         List.of(),
                         null,
-                        false),
+                        false,
+                        new TreeMap<>()),
                 _ -> {});
     }
 

@@ -1,0 +1,41 @@
+package reckon.ledger;
+
+import java.util.Optional;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+
+/** The rules by which an operator sets where a series stands. */
+record SeriesMoves(Book book) {
+    Reply start(String name, long last) {
+        Long standing = book.series().get(name);
+        return standing != null && standing != last
+                ? new Refused(Reason.SERIES_EXISTS, "Series '%s' already exists, at %d".formatted(name, standing))
+                : advance(name, last);
+    }
+
+    Reply advance(String name, long last) {
+        long standing = book.series().getOrDefault(name, -1L);
+        if (last < 0) {
+            return new Refused(Reason.INVALID, "A series cannot start below 0");
+        }
+        // Its client may not have heard the answer.
+        if (standing == last) {
+            return new Reply.Done();
+        }
+        if (standing > last) {
+            return new Refused(
+                    Reason.INVALID, "Series '%s' stands at %d, and never moves back".formatted(name, standing));
+        }
+        Optional<Run> numbering = book.runs().stream()
+                .filter(run -> run.drawsNumbers() && (run.state().isUndecided() || run.state() == Run.State.COMMITTED))
+                .findFirst();
+        if (numbering.isPresent()) {
+            return new Refused(
+                    Reason.SERIES_BUSY,
+                    "Run '%s' is numbering. Try again when it has ended."
+                            .formatted(numbering.get().key()));
+        }
+        book.advanceSeries(name, last);
+        return new Reply.Done();
+    }
+}
