@@ -65,10 +65,6 @@ public final class PublishedPath {
         return readings.stream().anyMatch(reading -> reading.key.matches(key) && reading.table.matches(table));
     }
 
-    public boolean matchesTable(String table) {
-        return readings.stream().anyMatch(reading -> reading.table.matches(table));
-    }
-
     /** Whether it would match, had it the table's case of letters. */
     public boolean matchesButForCase(String key, String table) {
         return readings.stream()

@@ -135,20 +135,6 @@ final class Selection implements PieceTest {
         };
     }
 
-    /** The numbers of the current window's passing rows. */
-    int[] passingRows(FileRows window, int windowRows) {
-        @Nullable Vector[] vectors = new Vector[columns.size()];
-        int[] rows = IntStream.range(0, windowRows).toArray();
-        if (passing.length < windowRows) {
-            passing = new int[windowRows];
-        }
-        for (int filter = 0; filter < filters.size() && rows.length > 0; filter++) {
-            Batch tested = read(window, filterInputs.get(filter), vectors, rows, rows.length);
-            rows = narrow(vectors, rows, filters.get(filter).select(tested, passing));
-        }
-        return rows;
-    }
-
     private int[] narrow(@Nullable Vector[] vectors, int[] rows, int passed) {
         for (int column = 0; column < vectors.length; column++) {
             Vector vector = vectors[column];

@@ -1,2 +1,2 @@
-/** What tells one night from another: a sample of its rows for a new key, and hashes of its bytes for a repeated one. */
+/** What a repeat of a key is compared with: hashes of its run's request, and of the bytes that it read. */
 package reckon.plan.night;
