@@ -49,6 +49,7 @@ public final class Main {
             CancelCommand.class,
             VoidCommand.class,
             RetireCommand.class,
+            IndexCommand.class,
             SeriesCommand.class,
             NamespaceCommand.class,
             ClusterCommand.class,

@@ -82,6 +82,7 @@ final class RunCommand implements Callable<Integer> {
     }
 
     private int conclude(JsonNode run) {
+        run.path("warnings").forEach(warning -> Printer.printError("warning: " + warning.asString()));
         if (run.has("error")) {
             Printer.printError("run " + key + " failed: " + run.path("error").asString());
             if (printer.json) {

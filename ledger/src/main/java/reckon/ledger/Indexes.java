@@ -1,5 +1,6 @@
 package reckon.ledger;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ public final class Indexes {
     private final SortedMap<String, Map<String, Entry>> entries = new TreeMap<>();
 
     private final Map<String, List<KeyColumn>> columns = new HashMap<>();
+    private final List<IndexHistory.Held> everHeld = new ArrayList<>();
     private final Set<Amendment> exemptions = new HashSet<>();
 
     Indexes(PublishedRuns runs, List<Amendment.Batch> amendments) {
@@ -70,7 +72,9 @@ public final class Indexes {
         runs.find(key).ifPresent(run -> {
             entries.computeIfAbsent(index, _ -> new HashMap<>()).put(key, new Entry(run, origin, claims));
             if (claims != null) {
-                columns.putIfAbsent(index, claims.columns());
+                // Only an adoption into an index without other claims can have other columns.
+                columns.merge(index, claims.columns(), (first, now) -> KeyColumn.match(first, now) ? first : now);
+                everHeld.add(new IndexHistory.Held(key, claims));
             }
         });
     }
@@ -83,6 +87,14 @@ public final class Indexes {
     /** As its first use fixed them; empty before that. */
     public List<KeyColumn> columnsOf(String index) {
         return columns.getOrDefault(index, List.of());
+    }
+
+    /** Of all the claims that these runs have ever had in the index. */
+    public List<String> foldersOf(String index, List<String> keys) {
+        return everHeld.stream()
+                .filter(held -> held.claims().index().equals(index) && keys.contains(held.run()))
+                .flatMap(held -> Stream.ofNullable(held.claims().folder()))
+                .toList();
     }
 
     /** Oldest first, with those of replaced runs. */

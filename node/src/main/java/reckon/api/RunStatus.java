@@ -34,6 +34,7 @@ public record RunStatus(
         boolean retired,
         boolean refused,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> unprotected,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
         @JsonUnwrapped Figures figures) {
     @JsonIgnore
     public boolean isLate() {

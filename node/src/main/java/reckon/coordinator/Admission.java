@@ -5,11 +5,14 @@ import static java.util.stream.Collectors.toSet;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ import reckon.ledger.PublishedRuns;
 import reckon.ledger.Refusal;
 import reckon.ledger.Reply;
 import reckon.ledger.Run;
+import reckon.plan.Lists;
 import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
@@ -42,6 +46,7 @@ final class Admission {
     private final Publisher publisher;
     private final SchedulerHost scheduler;
     private final Queue<Ticket> tickets = new ConcurrentLinkedQueue<>();
+    private final Map<String, List<String>> warnings = new ConcurrentHashMap<>();
 
     /** @param repeats null if it is {@link Unplanned} */
     private record Prepared(Command.Admit admit, @Nullable Repeats repeats) {}
@@ -292,9 +297,12 @@ final class Admission {
 
     ObjectNode explain(PipelineRequest request) {
         LastSeen.require(request, services.majority());
+        return withPlanning(request, Instant.now(), Planning::explain);
+    }
+
+    <T> T withPlanning(PipelineRequest request, Instant now, Function<Planning, T> work) {
         PublishedView view = new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
-        return services.planning()
-                .with(request, Instant.now(), view, _ -> true, scheduler, new Laps(), Planning::explain);
+        return services.planning().with(request, now, view, _ -> true, scheduler, new Laps(), work);
     }
 
     /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */
@@ -366,13 +374,31 @@ final class Admission {
         Repeats repeats =
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         RunProfile profile = repeats.profileOf(submission);
-        if (published.find(submission.key()).isEmpty()) {
+        if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
+            laps.time("adoption", () -> claimBuilder().adoptExact(billing, profile, _ -> true))
+                    .forEach(warning -> warn(submission.key(), warning));
+        } else if (published.find(submission.key()).isEmpty()) {
+            // A queued run cannot wait for another that builds claims, which might be queued behind it.
             laps.time("adoption", () -> publisher.amend(new Adoption(request, profile).fromVariables(published)));
         }
         return new Prepared(laps.time("encoding", () -> submission.command(billing, profile, published)), repeats);
     }
 
-    private PublishedRuns visibleRuns() {
+    ClaimBuilder claimBuilder() {
+        return new ClaimBuilder(services, publisher, scheduler, this);
+    }
+
+    private void warn(String key, String warning) {
+        LOG.warn("Run {}: {}", key, warning);
+        warnings.merge(key, List.of(warning), Lists::join);
+    }
+
+    /** What this leader has found while it admitted the key. */
+    List<String> warningsOf(String key) {
+        return warnings.getOrDefault(key, List.of());
+    }
+
+    PublishedRuns visibleRuns() {
         publisher.awaitFirstPass();
         return services.majority()
                 .read(LedgerView::published)

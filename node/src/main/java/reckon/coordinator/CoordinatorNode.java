@@ -87,6 +87,7 @@ public final class CoordinatorNode implements AutoCloseable {
         List<Route> routes = new ArrayList<>(WebPage.routes());
         Supplier<Leadership> leader = () -> leadership.orElseThrow(majority::notLeader);
         routes.addAll(new CoordinatorApi(config, services, leader, rehearsal::isAlive).routes());
+        routes.addAll(new IndexApi(services, leader).routes());
         routes.addAll(new RepairApi(services, leader).routes());
         relay = new Relay(config.credentials());
         routes.addAll(new CatalogApi(config.address(), services, leader, relay).routes());

@@ -25,7 +25,8 @@ record Leadership(
                 publisher,
                 scheduler,
                 admission,
-                new RunViews(services, publisher, scheduler, new Rationed<>(System::nanoTime, RunViews::isLarge)),
+                new RunViews(
+                        services, publisher, scheduler, admission, new Rationed<>(System::nanoTime, RunViews::isLarge)),
                 CatalogHost.start(services, publisher, term));
     }
 

@@ -19,7 +19,11 @@ import reckon.plan.Retention;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
 record RunViews(
-        Services services, Publisher publisher, SchedulerHost scheduler, Rationed<Run, Optional<Route.Page>> details) {
+        Services services,
+        Publisher publisher,
+        SchedulerHost scheduler,
+        Admission admission,
+        Rationed<Run, Optional<Route.Page>> details) {
     private static final int LARGE_BYTES = 64 << 10;
 
     /** A small run's detail is slow only on a cold JVM, and would then be stale for much of the run. */
@@ -81,6 +85,7 @@ record RunViews(
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 services.majority().read(view -> view.published().indexes().skippedBy(run)),
+                admission.warningsOf(run.key()),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
     }
 
@@ -169,6 +174,7 @@ record RunViews(
                 null,
                 false,
                 false,
+                List.of(),
                 List.of(),
                 RunStatus.Figures.NONE);
     }

@@ -48,8 +48,7 @@ public final class StandingClaims {
         ClaimFiles store = published.warehouse().claims();
         String folder = Objects.requireNonNull(held.claims().folder());
         List<OutputFile> files = store.filesIn(folder)
-                .filter(listed -> listed.stream().mapToLong(OutputFile::rows).sum()
-                        == held.claims().count())
+                .filter(listed -> Claims.rowsIn(listed) == held.claims().count())
                 .orElseThrow(() -> PublishedFile.lostClaims(
                         held.run(),
                         folder,

@@ -11,14 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import reckon.plan.Column;
 import reckon.plan.Lists;
+import reckon.plan.index.Amendment;
 import reckon.plan.index.Histories;
 import reckon.plan.index.KeyColumn;
 
 /** Writes the pipelines that compute the claims of runs which did not declare an index. */
 public final class AdoptionSql {
-    /** The output that lists the keys which were billed more than once or are NULL, with their runs. */
-    public static final String DUPLICATES = "adopted_duplicates";
-
     private static final String NO_NUMBER = "\"no number\"";
 
     /**
@@ -116,7 +114,7 @@ public final class AdoptionSql {
                 + """
                 CREATE TABLE %s AS SELECT %s, count(*) AS times_billed, %s[min(run) + 1] AS first_run, \
                 %3$s[max(run) + 1] AS last_run FROM (%s) GROUP BY %s HAVING count(*) > 1 OR %s""".formatted(
-                                DUPLICATES,
+                                Amendment.Adopted.DUPLICATES,
                                 each(columns, i -> ClaimedKeys.key(i) + " AS " + Sql.identifier(columns.get(i))),
                                 Sql.list(Lists.map(runs, Keys::run)),
                                 all,

@@ -45,26 +45,27 @@ public record Claims(
         return name.startsWith(TABLE_PREFIX);
     }
 
-    /** Files have unique names, so a run that is made again gets another folder, and none is ever rewritten. */
-    public static String folderOf(List<OutputFile> filesOfTable) {
-        String names = filesOfTable.stream()
+    public static long rowsIn(List<OutputFile> files) {
+        return files.stream().mapToLong(OutputFile::rows).sum();
+    }
+
+    /** Staged files have unique names, so a run that is made again gets another folder, and none is ever rewritten. */
+    public static String folderOf(List<OutputFile> ofHiddenTable) {
+        String names = ofHiddenTable.stream()
                 .map(file -> file.location().substring(file.location().lastIndexOf('/') + 1))
                 .sorted()
                 .collect(Collectors.joining("/"));
-        return filesOfTable.getFirst().table().substring(TABLE_PREFIX.length()) + "/" + ID + "="
-                + (UUID.nameUUIDFromBytes(names.getBytes(UTF_8)).getLeastSignificantBits() & Long.MAX_VALUE);
+        return folderOf(ofHiddenTable.getFirst().table().substring(TABLE_PREFIX.length()), names);
+    }
+
+    public static String folderOf(String index, String uniqueText) {
+        return index + "/" + ID + "="
+                + (UUID.nameUUIDFromBytes(uniqueText.getBytes(UTF_8)).getLeastSignificantBits() & Long.MAX_VALUE);
     }
 
     /** @param files all that the run commits, among which every hidden table has at least one */
     public Claims writtenAs(List<OutputFile> files) {
         List<OutputFile> own = Lists.filter(files, file -> file.table().equals(tableOf(index)));
-        return own.isEmpty()
-                ? this
-                : new Claims(
-                        index,
-                        columns,
-                        null,
-                        folderOf(own),
-                        own.stream().mapToLong(OutputFile::rows).sum());
+        return own.isEmpty() ? this : new Claims(index, columns, null, folderOf(own), rowsIn(own));
     }
 }

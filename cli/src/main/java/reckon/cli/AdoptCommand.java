@@ -1,0 +1,109 @@
+package reckon.cli;
+
+import static reckon.cli.IndexCommand.sentence;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import reckon.api.ApiJson;
+import reckon.api.IndexRequests;
+import reckon.api.PipelineRequest;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "adopt",
+        description = "Gives earlier runs their claims in a pipeline's indexes, and lists those that still lack them.",
+        sortOptions = false)
+final class AdoptCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "The pipeline that declares the indexes.")
+    Path file;
+
+    @Option(names = "--index", paramLabel = "NAME", description = "Only this index.")
+    @Nullable
+    String index;
+
+    @Option(
+            names = "--run",
+            paramLabel = "KEY",
+            description =
+                    "Only this run. Without --from and --skip, FILE computes its keys from its old input and variables.")
+    @Nullable
+    String run;
+
+    @Option(
+            names = "--from",
+            paramLabel = "QUERY",
+            description =
+                    "Gives a run's keys from its published tables, as in 'SELECT DISTINCT day FROM invoice_lines'.")
+    @Nullable
+    String from;
+
+    @Option(names = "--skip", description = "Leave the runs without claims, so that their rows can be billed again.")
+    boolean skip;
+
+    @Option(names = "--input", paramLabel = "DIR", description = "As for run. With it, all that is exact is adopted.")
+    @Nullable
+    String input;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for run.")
+    Map<String, String> variables = new TreeMap<>();
+
+    @Option(names = "--time-zone", paramLabel = "ZONE", description = "As for run.")
+    String timeZone = "UTC";
+
+    @Mixin
+    ClusterOptions cluster;
+
+    @Mixin
+    Printer printer;
+
+    @Override
+    public Integer call() throws IOException {
+        PipelineRequest pipeline = ApiJson.MAPPER.convertValue(
+                Map.of(
+                        "file",
+                        file.toString(),
+                        "sql",
+                        PipelineFile.textOf(file),
+                        "input",
+                        input == null ? "" : PipelineFile.absolute(input),
+                        "variables",
+                        variables,
+                        "time_zone",
+                        timeZone),
+                PipelineRequest.class);
+        IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, run, from, skip);
+        JsonNode outcome = cluster.with(ClusterOptions.PATIENCE, client -> client.post("/v1/indexes/adopt", request));
+        printer.print(outcome, () -> describe(outcome));
+        return Main.DONE;
+    }
+
+    private static String describe(JsonNode outcome) {
+        List<String> lines = new ArrayList<>();
+        for (String name : outcome.path("lacking").propertyNames()) {
+            sentence("%s has adopted %s.", name, outcome.path("adopted").path(name))
+                    .forEach(lines::add);
+            sentence(
+                            "%s skips %s, which stay open to a second bill.",
+                            name, outcome.path("skipped").path(name))
+                    .forEach(lines::add);
+            lines.add(sentence(
+                            "%s lacks the claims of %s. Build them with --from QUERY, or with --run KEY and that run's"
+                                    + " --input and --set, or go without them by --skip.",
+                            name, outcome.path("lacking").path(name))
+                    .findFirst()
+                    .orElse(name + " is ready for the pipeline's next run."));
+        }
+        outcome.path("warnings").forEach(warning -> lines.add("Warning: " + warning.asString()));
+        return String.join("\n", lines);
+    }
+}

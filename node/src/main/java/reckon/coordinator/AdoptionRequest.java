@@ -1,0 +1,226 @@
+package reckon.coordinator;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.api.IndexRequests;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.ClaimBuilder.Target;
+import reckon.ledger.Indexes;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.index.Amendment;
+import reckon.plan.index.IndexHistory.Waivers;
+import reckon.plan.index.IndexUse;
+import reckon.plan.index.UniqueIndex;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.sql.AdoptionSql;
+import reckon.sql.Declarations;
+import reckon.sql.Wording;
+
+/** Carries out one {@code reckon index adopt}. It blocks. */
+final class AdoptionRequest {
+    /** The keys of runs, by index. */
+    record Outcome(
+            SortedMap<String, List<String>> adopted,
+            SortedMap<String, List<String>> skipped,
+            SortedMap<String, List<String>> lacking,
+            List<String> warnings) {}
+
+    private final Services services;
+    private final ClaimBuilder builder;
+    private final IndexRequests.Adopt wish;
+    private final PipelineRequest request;
+    private final Declarations declared;
+    private final List<String> names;
+    private final PublishedRuns before;
+    private final @Nullable Run only;
+
+    AdoptionRequest(ClaimBuilder builder, IndexRequests.Adopt wish) {
+        this.services = builder.services();
+        this.builder = builder;
+        this.wish = wish;
+        request = wish.pipeline();
+        declared = Declarations.of(request.file(), request.sql());
+        names = Lists.filter(
+                List.copyOf(declared.indexes().keySet()),
+                name -> wish.index() == null || name.equalsIgnoreCase(wish.index()));
+        require(
+                !names.isEmpty(),
+                request.file() + " declares no " + (wish.index() == null ? "" : "such ") + "unique index.");
+        before = services.majority().readFresh(LedgerView::published);
+        only = wish.run() == null
+                ? null
+                : before.find(wish.run()).filter(before::stands).orElse(null);
+        require(wish.run() == null || only != null, "No standing run has the key '" + wish.run() + "'.");
+    }
+
+    Outcome perform() {
+        boolean fromInput = only != null && wish.from() == null && !wish.skip();
+        Optional<Billing> billing = Optional.of(request)
+                .filter(_ -> !request.input().isEmpty())
+                .map(_ -> builder.admission()
+                        .withPlanning(request, Instant.now(), planning -> new Billing(request, planning)));
+        RunProfile profile = billing.map(bound -> bound.profile("")).orElseGet(this::profileOfText);
+        List<String> warnings = List.of();
+        if (wish.skip()) {
+            skip(profile);
+        } else if (wish.from() != null) {
+            warnings = fromTables(wish.from(), profile, billing);
+        } else if (fromInput) {
+            warnings = fromInput(Objects.requireNonNull(only));
+        } else if (billing.isPresent()) {
+            warnings = builder.adoptExact(billing.get(), profile, names::contains);
+        }
+        Indexes after = services.majority().read(LedgerView::published).indexes();
+        Outcome outcome = new Outcome(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), warnings);
+        for (String name : names) {
+            List<Indexes.Entry> former = before.indexes().entriesOf(name);
+            outcome.adopted.put(
+                    name,
+                    keysOf(
+                            Lists.filter(after.entriesOf(name), entry -> !former.contains(entry)),
+                            Indexes.Origin.ADOPTED));
+            outcome.skipped.put(name, keysOf(after.entriesOf(name), Indexes.Origin.SKIPPED));
+            outcome.lacking.put(name, Lists.map(after.lacking(profile, name), Run::key));
+        }
+        return outcome;
+    }
+
+    private List<String> keysOf(List<Indexes.Entry> entries, Indexes.Origin origin) {
+        return entries.stream()
+                .filter(entry -> entry.origin() == origin && before.stands(entry.run()))
+                .map(entry -> entry.run().key())
+                .toList();
+    }
+
+    private RunProfile profileOfText() {
+        IndexUse use = new IndexUse(
+                Lists.map(
+                        List.copyOf(declared.indexes().keySet()),
+                        name -> new UniqueIndex(name, List.of(), null, null).claims()),
+                List.of(),
+                declared.series(),
+                declared.computesSeries(),
+                Waivers.NONE);
+        return new RunProfile(true, declared.tables(), List.of(), request.replaces(), null, use);
+    }
+
+    private void skip(RunProfile profile) {
+        builder.publisher()
+                .amend(
+                        only == null
+                                ? Lists.filter(
+                                        before.indexes().skipsFor(profile),
+                                        skip -> wish.index() == null || names.contains(skip.index()))
+                                : Lists.map(
+                                        names,
+                                        name -> new Amendment.Skipped(
+                                                Objects.requireNonNull(only).key(), name)));
+    }
+
+    private List<String> fromTables(String query, RunProfile profile, Optional<Billing> billing) {
+        require(names.size() == 1, "Say with --index which of " + names + " the query is for.");
+        String name = names.getFirst();
+        List<Indexes.Entry> held = Lists.filter(before.indexes().entriesOf(name), entry -> entry.claims() != null);
+        // A query without an input fixes the types. They can be mended while no other run has claims.
+        boolean typesAreOpen = held.stream()
+                .allMatch(entry ->
+                        entry.origin() == Indexes.Origin.ADOPTED && entry.run().equals(only));
+        Target target = billing.stream()
+                .flatMap(bound -> bound.pipeline().indexes().stream())
+                .filter(index -> index.name().equals(name))
+                .map(Target::new)
+                .findFirst()
+                .orElse(new Target(
+                        name,
+                        declared.indexes().getOrDefault(name, List.of()),
+                        typesAreOpen ? List.of() : before.indexes().columnsOf(name)));
+        List<Run> runs = only == null
+                ? Lists.filter(before.indexes().lacking(profile, name), run -> run.retention() == Retention.KEPT)
+                : List.of(only);
+        return builder.adopt(target, Lists.map(runs, run -> builder.ofTables(run, query)), request);
+    }
+
+    private List<String> fromInput(Run run) {
+        Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
+        requireItsVariables(run);
+        Pipeline pipeline = builder.bind(request, admitted);
+        List<String> warnings = new ArrayList<>();
+        for (UniqueIndex index : Lists.filter(pipeline.indexes(), each -> names.contains(each.name()))) {
+            if (index.constantKeys() != null && pipeline.claimed().isEmpty()) {
+                builder.publisher().amend(List.of(new Amendment.Adopted(run.key(), index.claims())));
+                continue;
+            }
+            require(
+                    Planning.publishedPaths(pipeline.sources()).isEmpty(),
+                    "%s reads published/, which has changed since run '%s', so its input does not tell what it billed. Use --from."
+                            .formatted(request.file(), run.key()));
+            requireItsInput(run, InputRecord.pinnedFiles(pipeline.sources()));
+            warnings.addAll(builder.adopt(
+                    new Target(index),
+                    List.of(AdoptionSql.ofInput(run.key(), request.file(), request.sql(), index.name(), admitted)),
+                    request));
+        }
+        return warnings;
+    }
+
+    private void requireItsVariables(Run run) {
+        Night night = run.profile().night();
+        if (night == null) {
+            throw mistake("The release that published '" + run.key()
+                    + "' kept no record of its input. Use --from or --skip.");
+        }
+        SortedMap<String, String> given =
+                new Variables(Wording.variablesRead(request.sql(), request.variables())).hashes();
+        given.forEach((name, hash) -> require(
+                night.variables().getOrDefault(name, hash).equals(hash),
+                "Run '%s' had another value of the variable %s.".formatted(run.key(), name)));
+        require(
+                night.timeZone().equals(request.timeZone()),
+                "Run '%s' had the --time-zone %s.".formatted(run.key(), night.timeZone()));
+    }
+
+    private void requireItsInput(Run run, SortedMap<String, PinnedFile> pinned) {
+        InputVersions versions = new InputVersions(
+                services.warehouse().records(), services.planning().inputOf(request, builder.scheduler()));
+        Map<String, Long> read = new TreeMap<>();
+        InputVersions.storedRecordOf(versions.records(), run)
+                .ifPresent(record -> record.files().forEach(file -> read.put(file.path(), file.bytes())));
+        Stream.concat(read.keySet().stream(), pinned.keySet().stream())
+                .filter(path -> !Optional.ofNullable(pinned.get(path))
+                        .map(PinnedFile::bytes)
+                        .equals(Optional.ofNullable(read.get(path))))
+                .findFirst()
+                .or(() -> versions.changedSince(run, pinned))
+                .ifPresent(path -> {
+                    throw mistake("%s is not the input of run '%s': the file %s differs, or is only in one of them."
+                            .formatted(request.input(), run.key(), path));
+                });
+    }
+
+    private static void require(boolean condition, String complaint) {
+        if (!condition) {
+            throw mistake(complaint);
+        }
+    }
+
+    private static ReckonException mistake(String complaint) {
+        return new ReckonException(ReckonException.Kind.USAGE, complaint);
+    }
+}
