@@ -30,7 +30,7 @@
     <reckon.home>${maven.multiModuleProjectDirectory}</reckon.home>
     <reckon.lib>${reckon.home}/target/lib</reckon.lib>
     <!-- The front end reads DuckDB's internal plan format, so this version is pinned. -->
-    <duckdb.version>2.0.0.1</duckdb.version>
+    <duckdb.version>2.0.1.0</duckdb.version>
     <duckdb.packed>libduckdb_java.so_linux_amd64</duckdb.packed>
     <duckdb.unpacked>libduckdb_java.so</duckdb.unpacked>
   </properties>

@@ -51,9 +51,11 @@
                   <directory>${reckon.lib}</directory>
                   <includes>
                     <include>reckon-*-*.jar</include>
+                    <include>duckdb_jdbc-*.jar</include>
                   </includes>
                   <excludes>
                     <exclude>*-${project.version}.jar</exclude>
+                    <exclude>duckdb_jdbc-${duckdb.version}-nolib.jar</exclude>
                   </excludes>
                 </fileset>
               </filesets>

@@ -56,7 +56,7 @@ record ExprReader(
 
     static boolean isNextNumber(JsonNode node) {
         return Nodes.function(node).equals("hash")
-                && Nodes.text(Nodes.child(node, 0).path("value"), "value").equals(NUMBER_MARKER);
+                && Nodes.text(node.at("/children/0/children/0/value"), "value").equals(NUMBER_MARKER);
     }
 
     Expr read(JsonNode node) {
