@@ -15,6 +15,7 @@ import reckon.columns.BatchStream;
 import reckon.columns.Queries;
 import reckon.plan.Type;
 import reckon.sql.Databases;
+import reckon.sql.NanosecondCasts;
 
 /**
  * One confined, in-memory DuckDB without threads of its own. One thread at a time uses it, and closes the queries that
@@ -50,6 +51,7 @@ public final class Database implements Queries, AutoCloseable {
             try {
                 InputFunction.register(database.typeConnection, database.types, arena);
                 StatisticFunctions.register(database.typeConnection, database.types, arena);
+                NanosecondCasts.register(database.typeConnection);
                 settings.confinement().forEach(sql -> database.execute(sql, List.of()));
                 return database;
             } catch (RuntimeException e) {

@@ -24,6 +24,8 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 final class AsOfJoin {
+    static final String ADVICE = "write an inner or left one, and add the unmatched right rows by UNION ALL and ANTI JOIN";
+
     private static final Set<Comparison> EQUALITIES = Set.of(Comparison.EQUAL, Comparison.NOT_DISTINCT);
 
     private final Context context;
@@ -37,23 +39,28 @@ final class AsOfJoin {
         List<JsonNode> others = new ArrayList<>();
         for (JsonNode condition : node.path("conditions")) {
             if (!condition.path("right").isObject()) {
-                throw new Untranslatable("an ASOF join with a further condition");
+                throw furtherCondition(node);
             }
             (EQUALITIES.contains(comparison(condition)) ? conditions : others).add(condition);
         }
         if (others.size() != 1 || node.path("predicate").isObject()) {
-            throw new Untranslatable("an ASOF join with a further condition");
+            throw furtherCondition(node);
         }
         conditions.addAll(others);
         inequality = comparison(others.getFirst());
     }
 
+    private static RuntimeException furtherCondition(JsonNode node) {
+        return keepsRightRows(node)
+                ? new Refusal("an ASOF RIGHT or FULL JOIN takes only equalities and one inequality; " + ADVICE)
+                : new Untranslatable("an ASOF join with a further condition");
+    }
+
     Relation read(JsonNode node, Relation left, Relation right, String statement) {
-        Rel.JoinKind kind = switch (Nodes.text(node, "join_type")) {
-            case "INNER" -> Rel.JoinKind.INNER;
-            case "LEFT" -> Rel.JoinKind.LEFT;
-            default -> throw new Untranslatable("an ASOF join that is neither inner nor left");
-        };
+        String kind = Nodes.text(node, "join_type");
+        if (!kind.matches("INNER|LEFT") && !keepsRightRows(node)) {
+            throw new Untranslatable("an ASOF SEMI or ANTI join");
+        }
         Steps.Shared shared = context.steps().share(statement + ".asof rows", right.unordered());
         Relation candidates = context.steps().read(shared);
         Side found = side(candidates, "right");
@@ -67,16 +74,40 @@ final class AsOfJoin {
                         found.operands().get(i),
                         comparison(conditions.get(i)) == Comparison.NOT_DISTINCT))
                 .toList();
-        Rel onePerTime =
-                new Rel.Dedup(found.rel(), found.operands().stream().distinct().toList(), List.of(), List.of());
+        Rel onePerTime = new Rel.Dedup(found.rel(), Lists.distinct(found.operands()), List.of(), List.of());
         return new Relation(
-                new Rel.Join(kind, probes.rel(), onePerTime, keys, Expr.Literal.TRUE, null),
+                keepsRightRows(node)
+                        ? withUnmatched(probes.rel(), found, keys, !kind.equals("RIGHT"))
+                        : new Rel.Join(Rel.JoinKind.valueOf(kind), probes.rel(), onePerTime, keys, Expr.Literal.TRUE, null),
                 Lists.join(
                         left.select(node.path("left_projection_map")).slots().stream()
                                 .map(slot -> kept.contains(slot) ? copies.get(kept.indexOf(slot)) : slot)
                                 .toList(),
                         candidates.select(node.path("right_projection_map")).slots()),
                 List.of());
+    }
+
+    /** DuckDB's own join then loses the right rows of keys that no left row has, or never ends. */
+    static boolean keepsRightRows(JsonNode node) {
+        return Nodes.type(node).equals("LOGICAL_ASOF_JOIN")
+                && Nodes.text(node, "join_type").matches("RIGHT|FULL|OUTER");
+    }
+
+    /** Of the right rows with one key and time, only the first can match. */
+    private Rel withUnmatched(Rel probes, Side right, List<Rel.JoinKey> keys, boolean isFull) {
+        Column place = context.columns().create("place", Type.BIGINT);
+        Rel numbered = new Rel.Window(
+                right.rel(),
+                Lists.distinct(right.operands()),
+                List.of(),
+                List.of(),
+                List.of(WindowCall.of(place, "row_number")));
+        Scope asking = new Scope(context, Relation.of(probes));
+        List<Rel.JoinKey> all = Lists.join(keys, List.of(new Rel.JoinKey(asking.column(Expr.bigint(1), "first"), place, false)));
+        List<Rel.JoinKey> swapped = Lists.map(all, key -> new Rel.JoinKey(key.right(), key.left(), key.nullsEqual()));
+        return isFull
+                ? new Rel.Join(Rel.JoinKind.FULL, asking.rel(), numbered, all, Expr.Literal.TRUE, null)
+                : new Rel.Join(Rel.JoinKind.LEFT, numbered, asking.rel(), swapped, Expr.Literal.TRUE, null);
     }
 
     /** @param operands one for each condition */

@@ -122,10 +122,10 @@ final class Constants {
 
     /**
      * Raises if the value's text reads back as another. DuckDB leaves the seconds out of an instant's offset, which zones
-     * had until 1972, and prints the DOUBLE 2^81 as 2^82.
+     * had until 1972.
      */
     private static String ifPrintedExactly(String value, Type type) {
-        if (!type.isFloatingPoint() && type.kind() != Kind.TIMESTAMPTZ) {
+        if (type.kind() != Kind.TIMESTAMPTZ) {
             return value;
         }
         return "SELECT CASE WHEN CAST(CAST(v AS VARCHAR) AS %s) <> v THEN error('inexact') ELSE v END FROM (SELECT %s AS v)"

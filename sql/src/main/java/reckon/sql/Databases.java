@@ -131,6 +131,7 @@ public final class Databases {
         options.putAll(settings.startOptions());
         Connection connection = new DuckDBDriver().connect("jdbc:duckdb:", options);
         try {
+            NanosecondCasts.register(CastApi.handleOf(connection));
             for (String sql : preparation) {
                 execute(connection, sql);
             }

@@ -42,6 +42,14 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
         return new Definition(kind, name, columnNames, replaces, inPlaceOfBody(query), line);
     }
 
+    Definition withBody(String text) {
+        return renamed(name, text);
+    }
+
+    Definition withEdits(List<Fragment.Edit> edits) {
+        return edits.isEmpty() ? this : withBody(body.text(edits));
+    }
+
     /** Another statement at the same place in the file. */
     Definition renamed(String otherName, String text) {
         return new Definition(kind, otherName, columns, replaces, inPlaceOfBody(text), line);
@@ -66,7 +74,7 @@ record Definition(Kind kind, String name, List<String> columns, boolean replaces
     }
 
     String createMacro(String text) {
-        return "CREATE TEMP MACRO " + Sql.identifier(name) + TimeGuards.withWholeUnits(text);
+        return "CREATE OR REPLACE TEMP MACRO " + Sql.identifier(name) + TimeGuards.withWholeUnits(text);
     }
 
     /** The query with the column list applied, and with repeated names told apart as a table would. */

@@ -43,12 +43,12 @@ final class ExplicitCasts {
         return calls;
     }
 
-    /** @param statement {@code CREATE TEMP MACRO name (parameters) AS [TABLE] body} */
+    /** @param statement {@code CREATE OR REPLACE TEMP MACRO name (parameters) AS [TABLE] body} */
     void define(Definition macro, String statement) {
         macros.put(macro.key(), false);
         calls.forget(macro.key());
         Fragment text = Fragment.of(statement);
-        for (MacroBody body : MacroBody.allIn(text, 4)) {
+        for (MacroBody body : MacroBody.allIn(text, 6)) {
             int bytes = statement.substring(0, body.start()).getBytes(UTF_8).length;
             String query = body.opening()
                     + " ".repeat(bytes - body.opening().length())

@@ -1,5 +1,7 @@
 package reckon.sql;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,9 +50,13 @@ record Fragment(String file, List<Token> tokens) {
 
     /** What stands between the commas inside the bracket that opens here. */
     List<Fragment> items(int opening) {
+        return items(opening + 1, closing(opening));
+    }
+
+    /** What stands between the commas from here up to, and without, the closing token. */
+    List<Fragment> items(int from, int closing) {
         List<Fragment> items = new ArrayList<>();
-        int closing = closing(opening);
-        int start = opening + 1;
+        int start = from;
         for (int index = start; index < closing; index = closing(index) + 1) {
             if (at(index).is(",")) {
                 items.add(slice(start, index));
@@ -61,6 +67,38 @@ record Fragment(String file, List<Token> tokens) {
             items.add(slice(start, closing));
         }
         return items;
+    }
+
+    /** The index of the next of these keywords within the same brackets, or else that of their end. */
+    int next(int from, String... keywords) {
+        int index = from;
+        while (index < size()
+                && at(index).nesting() >= 0
+                && (Stream.of(keywords).noneMatch(at(index)::is) || isName(index))) {
+            index = closing(index) + 1;
+        }
+        return index;
+    }
+
+    /** As the keyword is in {@code t.order} and {@code AS limit}, but not after the number {@code 1.}. */
+    private boolean isName(int index) {
+        return at(index - 1).is("as") || (at(index - 1).is(".") && !at(index - 2).text().matches("\\d+"));
+    }
+
+    /** Where the SELECT that has this token ends, without its order and limit. */
+    int endOfSelect(int from) {
+        return next(from, "order", "limit", "offset", "fetch", "union", "except", "intersect");
+    }
+
+    /** Whether both have the same tokens, in any case of letters. */
+    boolean isSpeltAs(Fragment other) {
+        return size() == other.size()
+                && IntStream.range(0, size()).allMatch(i -> at(i).text().equalsIgnoreCase(other.at(i).text()));
+    }
+
+    /** Whether a copy of the formula has the same value, because it draws nothing at random. */
+    boolean isRepeatable() {
+        return IntStream.range(0, size()).noneMatch(index -> Restrictions.CHOICES.contains(callAt(index)));
     }
 
     String text() {

@@ -71,19 +71,8 @@ record JoinWriter(Rel.Join join, String left, String right, ExprWriter expressio
         return " FROM (" + leftSql + ") l " + kind + " (" + rightSql + ") r ON " + test(keys());
     }
 
-    /** DuckDB's LEFT JOIN reads stray memory for the array of a row without a match. Its FULL JOIN does not. */
     private String leftJoin(String leftSql, String rightSql) {
-        if (join.right().columns().stream().map(Column::type).noneMatch(JoinWriter::holdsArray)) {
-            return from(leftSql, "LEFT JOIN", rightSql);
-        }
-        // DuckDB would see through a plain test, and make a LEFT JOIN again.
-        return " FROM (SELECT * EXCLUDE (is_left)"
-                + from("SELECT *, true AS is_left FROM (" + leftSql + ")", "FULL JOIN", rightSql)
-                + " WHERE coalesce(is_left, random() > 2))";
-    }
-
-    private static boolean holdsArray(Type type) {
-        return type.kind() == Type.Kind.ARRAY || type.children().stream().anyMatch(JoinWriter::holdsArray);
+        return from(leftSql, "LEFT JOIN", rightSql);
     }
 
     /** DuckDB's MARK join wants the plain key last, and gives NULL for false if another key is repeated. */

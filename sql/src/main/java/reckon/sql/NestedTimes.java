@@ -121,6 +121,44 @@ final class NestedTimes {
         return WrittenCasts.through(query, tree, PARAMETER, formulas);
     }
 
+    /**
+     * Refuses a plan in which these edits have left such a cast without its guard.
+     *
+     * @param isTried whether the node stands under a {@code TRY}
+     */
+    static void requireGuarded(JsonNode node, Context context, boolean isTried) {
+        boolean givesNull = isTried
+                || Nodes.flag(node.path("function_data"), "try_cast")
+                || Nodes.function(node).matches("from_json|json_transform");
+        if (givesNull && Types.idsIn(node).size() > 1 && WrittenCasts.readsText(node)) {
+            List<JsonNode> operand = Nodes.all(node);
+            if (operand.stream().anyMatch(NestedTimes::isColumn)
+                    && operand.stream().noneMatch(part -> Nodes.text(part, "value").contains(WholeText.COMPLAINT))) {
+                throw new Refusal("the reference run could read only a part of a time that is nested in this TRY_CAST or"
+                        + " from_json; cast each text by itself, or the value in a subquery outside any macro");
+            }
+        }
+        JsonNode first = node.at("/case_checks/0");
+        for (JsonNode child : alwaysHolds(first.path("when_expr"), context) ? first : node) {
+            requireGuarded(child, context, isTried || Nodes.type(node).equals("OPERATOR_TRY"));
+        }
+    }
+
+    /** As a macro's test of a type does, which leaves its other branch unused. */
+    private static boolean alwaysHolds(JsonNode condition, Context context) {
+        try {
+            return condition.isObject()
+                    && Nodes.all(condition).stream().noneMatch(NestedTimes::isColumn)
+                    && context.reader(List.of()).read(condition).equals(Expr.Literal.TRUE);
+        } catch (Untranslatable _) {
+            return false;
+        }
+    }
+
+    private static boolean isColumn(JsonNode node) {
+        return Nodes.type(node).endsWith("_REF");
+    }
+
     private static String cast(Type from, Type to, boolean isTried) {
         Expr value = new Expr.Template(List.of(PARAMETER), List.of(), from);
         return SqlWriter.expression(new Expr.Cast(value, to, isTried), 0);

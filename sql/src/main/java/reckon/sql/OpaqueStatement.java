@@ -74,8 +74,8 @@ record OpaqueStatement(
         if (nodes.stream().anyMatch(node -> WindowDraws.restored(node).isPresent())) {
             throw cannotShare(construct, "a window that is ordered by a random value");
         }
-        if (nodes.stream().anyMatch(OpaqueStatement::padsArrays)) {
-            throw cannotShare(construct, "an outer join or a scalar subquery over an ARRAY of fixed size");
+        if (nodes.stream().anyMatch(AsOfJoin::keepsRightRows)) {
+            throw cannotShare(construct, "an ASOF RIGHT or FULL JOIN");
         }
     }
 
@@ -100,14 +100,6 @@ record OpaqueStatement(
                 .ifPresent(name -> {
                     throw cannotShare(construct, "a column named " + name + " without quotes");
                 });
-    }
-
-    /** DuckDB may run it as a LEFT JOIN, which is wrong for arrays, and {@link JoinWriter} cannot step in here. */
-    static boolean padsArrays(JsonNode node) {
-        return Nodes.type(node).equals("LOGICAL_COMPARISON_JOIN")
-                && Nodes.text(node, "join_type").matches("LEFT|RIGHT|FULL|OUTER|SINGLE")
-                && Nodes.all(node).stream()
-                        .anyMatch(part -> Nodes.text(part, "id").equals("ARRAY"));
     }
 
     /** The table, then its sort keys. The columns that no scan reads keep their places, but are NULL. */

@@ -37,9 +37,6 @@ final class PlanReader {
     }
 
     Relation read(JsonNode node) {
-        if (node.has(Session.HAS_KEYS)) {
-            throw new Untranslatable("a recursive CTE");
-        }
         String type = Nodes.type(node).replace("LOGICAL_", "");
         return switch (type) {
             case "GET" ->

@@ -113,10 +113,6 @@ public record ReferenceRun(
             ReferenceStatements statements = new ReferenceStatements(
                     session,
                     empty,
-                    new HiddenCasts(empty),
-                    new ComparedTexts(empty, Context.forConstants(session)),
-                    new Findings(session),
-                    new ReleasedCalls(),
                     spec -> reader != null && reader.reads(spec) ? reader.tableOf(spec) : read(session, spec, links));
             for (Definition definition : definitions) {
                 line = definition.line();

@@ -11,21 +11,37 @@ import tools.jackson.databind.JsonNode;
 /**
  * Executes the statements of the reference run, and keeps DuckDB's known faults out of them. DuckDB shows the plan only
  * of a query that reads no file, so each statement is first bound over empty tables, in a session of its own.
- *
- * @param empty has the empty tables, and {@link StrictCasts}
- * @param casts of that session
- * @param reads gives the SQL that reads a source
  */
-record ReferenceStatements(
-        Session session,
-        Session empty,
-        HiddenCasts casts,
-        ComparedTexts compared,
-        Findings findings,
-        ReleasedCalls releasedCalls,
-        Function<SourceSpec, String> reads) {
+final class ReferenceStatements {
+    private final Session session;
+    private final Session empty;
+    private final Function<SourceSpec, String> reads;
+    private final HiddenCasts casts;
+    private final ComparedTexts compared;
+    private final Findings findings;
+    private final Mends mends;
+    private final ReleasedCalls releasedCalls = new ReleasedCalls();
+
+    /**
+     * @param empty has the empty tables, and {@link StrictCasts}
+     * @param reads gives the SQL that reads a source
+     */
+    ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads) {
+        this.session = session;
+        this.empty = empty;
+        this.reads = reads;
+        this.casts = new HiddenCasts(empty);
+        this.compared = new ComparedTexts(empty, Context.forConstants(session));
+        this.findings = new Findings(session);
+        this.mends = new Mends(
+                empty,
+                statement -> empty.plan(statement.select(overEmpty(statement)), 0),
+                macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
+    }
+
     /** @param once whether a view is computed once, as a table */
-    void execute(Definition definition, boolean once) {
+    void execute(Definition written, boolean once) {
+        Definition definition = mends.parsedWhole(written);
         if (definition.kind() == Definition.Kind.CHECK) {
             Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
             if (plan.map(findings::areRowsOf).orElse(true)) {
@@ -59,14 +75,16 @@ record ReferenceStatements(
 
     private void executeAsWritten(Definition written, boolean once) {
         if (written.kind() == Definition.Kind.MACRO) {
-            releasedCalls.defineWithTwin(written, this::defineMacro);
+            mends.define(written);
             return;
         }
-        Definition definition = plan(written.select(overEmpty(written))).stream()
-                .flatMap(plan -> releasedCalls.rewritten(written, plan))
+        Optional<JsonNode> writtenPlan = plan(written.select(overEmpty(written)));
+        Definition mended = writtenPlan.map(plan -> mends.mended(written, plan)).orElse(written);
+        Definition definition = (mended.equals(written) ? writtenPlan : plan(mended.select(overEmpty(mended)))).stream()
+                .flatMap(plan -> releasedCalls.rewritten(mended, plan))
                 .filter(released -> plan(released.select(overEmpty(released))).isPresent())
                 .findFirst()
-                .orElse(written);
+                .orElse(mended);
         String overEmpty = overEmpty(definition);
         String query = definition.select(overEmpty);
         Optional<JsonNode> plan = plan(query);
@@ -76,6 +94,7 @@ record ReferenceStatements(
             if (!guardsTimes) {
                 query = ifItBinds(NestedTimes.inCasts(session, query, plan.get()), query);
                 query = ifItBinds(NestedTimes.inJson(session, query), query);
+                NestedTimes.requireGuarded(empty.plan(query, 0), Context.forConstants(session), false);
             }
             Optional<String> guarded =
                     ComparedTexts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
@@ -134,9 +153,8 @@ record ReferenceStatements(
 
     /** @return whether each cast of a text to a date or time has a guard where it is written */
     private boolean check(JsonNode plan, String query) {
-        if (Nodes.all(plan).stream().anyMatch(OpaqueStatement::padsArrays)) {
-            throw new Refusal("DuckDB gets an outer join or a scalar subquery over an ARRAY of fixed size wrong;"
-                    + " for the reference run, cast the array to a list in an earlier statement");
+        if (Nodes.all(plan).stream().anyMatch(AsOfJoin::keepsRightRows)) {
+            throw new Refusal("DuckDB loses rows of an ASOF RIGHT or FULL JOIN; for the reference run, " + AsOfJoin.ADVICE);
         }
         CutConstants.check(plan);
         compared.guard(plan, query);

@@ -28,7 +28,7 @@ final class ReleasedFunctions {
     private ReleasedFunctions() {}
 
     private static String cut(String type) {
-        return "system.main.cast_to_type(system.main.epoch_us(CAST(x AS " + type
-                + ")) // 1000, system.main.epoch_ms(x))";
+        return "system.main.cast_to_type(system.main.epoch_us(CAST(%sx%s AS %s)) // 1000, system.main.epoch_ms(x))"
+                .formatted(ZonedNanoseconds.BEFORE, ZonedNanoseconds.AFTER, type);
     }
 }

@@ -176,10 +176,6 @@ final class Restrictions {
                     ? new Refusal("the statement has more than " + Limits.CTES + " CTEs; make some of them views")
                     : tooDeep();
         }
-        if (cause.contains("expression type mismatch") && query.matches("(?is).*\\busing\\s+key\\b.*")) {
-            return new Refusal("USING KEY is not supported here; collect the rows with a plain recursive CTE,"
-                    + " and keep the last of each key with QUALIFY");
-        }
         return cause.startsWith("Cannot access file")
                 ? new Refusal(
                         refused(cause.split(" - ", 2)[0].replace("Cannot access file", "reading") + " in this way"))

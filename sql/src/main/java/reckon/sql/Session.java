@@ -26,13 +26,9 @@ import tools.jackson.databind.node.ObjectNode;
  * @param querySeconds how long a query for values may run; 0 for as long as it takes
  */
 record Session(Connection connection, int querySeconds) implements AutoCloseable {
-    /** A field of a plan that lacks the {@code USING KEY} of its query. */
-    static final String HAS_KEYS = "has keys";
-
     private static final long MEMORY_BYTES = 512L << 20;
     private static final IdleDatabases IDLE = new IdleDatabases();
     private static final IdleDatabases IDLE_STRICT = new IdleDatabases(StrictCasts::register);
-    private static final Pattern USING_KEY = Pattern.compile("(?i)using\\s+key");
 
     /** How DuckDB writes a DOUBLE that JSON has no number for. Inside a string the quote would be escaped. */
     private static final Pattern NOT_FINITE = Pattern.compile("(?<=\"value\":)-?(NAN|INF|Infinity|NaN)");
@@ -124,33 +120,8 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
     JsonNode plan(String query, int line) {
-        String plain = withoutKeys(query);
-        JsonNode plan = serialized("json_serialize_plan(" + Sql.literal(plain) + ", optimize := false)", query, line)
-                .path("plans")
-                .path(0);
-        return plain.equals(query) ? plan : ((ObjectNode) plan).put(HAS_KEYS, true);
-    }
-
-    /**
-     * DuckDB cannot describe a recursive CTE with {@code USING KEY}. Plain keys change no type, and such a statement runs
-     * as it is written, so they are blanked out, byte for byte.
-     */
-    private static String withoutKeys(String query) {
-        if (!USING_KEY.matcher(query).find()) {
-            return query;
-        }
-        Fragment sql = Fragment.of(query);
-        StringBuilder text = new StringBuilder(query);
-        for (int index = sql.size() - 1; index >= 0; index--) {
-            if (sql.at(index).is("using")
-                    && sql.callAt(index + 1).equals("key")
-                    && sql.items(index + 2).stream().allMatch(key -> key.size() == 1)) {
-                int start = sql.at(index).start();
-                int end = sql.at(sql.closing(index + 2)).end();
-                text.replace(start, end, " ".repeat(query.substring(start, end).getBytes(UTF_8).length));
-            }
-        }
-        return text.toString();
+        return serialized("json_serialize_plan(" + Sql.literal(query) + ", optimize := false)", query, line)
+                .at("/plans/0");
     }
 
     JsonNode syntaxTree(String query, int line) {

@@ -42,6 +42,7 @@ final class StatementBinder {
     private final WrittenOut writtenOut;
     private final Findings findings;
     private final List<UniqueIndex> indexes = new ArrayList<>();
+    private final Mends mends;
     private final ReleasedCalls releasedCalls = new ReleasedCalls();
 
     /** The views that call {@code error}, themselves or through another view. */
@@ -65,6 +66,7 @@ final class StatementBinder {
         this.compared = new ComparedTexts(session, context);
         this.writtenOut = new WrittenOut(session);
         this.findings = new Findings(plain);
+        this.mends = new Mends(session, this::plan, macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
         session.setVariables(Restrictions.asSpelled(settings.variables(), definitions));
         session.execute(ExprReader.NEXT_NUMBER);
         if (definitions.stream().anyMatch(definition -> Clock.isMentioned(definition.body()))) {
@@ -89,17 +91,18 @@ final class StatementBinder {
         }
     }
 
-    void bind(Definition definition) {
-        if (definition.kind() == Definition.Kind.INDEX) {
-            bindIndex(definition);
+    void bind(Definition written) {
+        if (written.kind() == Definition.Kind.INDEX) {
+            bindIndex(written);
             return;
         }
+        Definition definition = mends.parsedWhole(written);
         Fragment body = definition.body();
         Restrictions.checkText(body, settings.variables());
         writtenOut.check(definition);
         names.define(definition);
         if (definition.kind() == Definition.Kind.MACRO) {
-            releasedCalls.defineWithTwin(definition, this::defineMacro);
+            mends.define(definition);
             return;
         }
         List<Fragment.Edit> sources = sources(definition);
@@ -156,6 +159,15 @@ final class StatementBinder {
     }
 
     private void bindQuery(Definition written, List<Fragment.Edit> sources, JsonNode plan) {
+        Definition mended = mends.mended(written, plan);
+        if (mended.equals(written)) {
+            bindMended(written, sources, plan);
+        } else {
+            bindMended(mended, sources(mended), plan(mended));
+        }
+    }
+
+    private void bindMended(Definition written, List<Fragment.Edit> sources, JsonNode plan) {
         Definition released = releasedCalls
                 .rewritten(written, plan)
                 .filter(this::binds)
@@ -253,6 +265,10 @@ final class StatementBinder {
             steps.discardParts();
             return translate(definition, sources, plan);
         }
+    }
+
+    private JsonNode plan(Definition definition) {
+        return plan(definition, definition.body().text(sources(definition)));
     }
 
     private JsonNode plan(Definition definition, String query) {

@@ -43,7 +43,7 @@ record StrictCasts(
     private static final long STRING_BYTES = 16;
 
     private static final ScopedValue<StrictCasts> CURRENT = ScopedValue.newInstance();
-    private static final long CALLBACK = callback();
+    private static final long CALLBACK = CastApi.callback(MethodHandles.lookup());
 
     /** What DuckDB's own cast makes of a text. */
     sealed interface Outcome {
@@ -55,36 +55,10 @@ record StrictCasts(
 
     /** @param database has one thread, and is used only within {@link #during} */
     static void register(Connection database) {
-        long connection = CastApi.handleOf(database);
-        String nulls = "SELECT " + Sql.commas(TARGETS, name -> "NULL::" + name) + ", NULL::VARCHAR";
-        try (Arena arena = Arena.ofConfined()) {
-            long types = arena.allocate(NativeCalls.RESULT).address();
-            require(CastApi.QUERY.call(connection, arena.allocateFrom(nulls).address(), types));
-            long text = CastApi.COLUMN_LOGICAL_TYPE.call(types, TARGETS.size());
-            for (int index = 0; index < TARGETS.size(); index++) {
-                long target = CastApi.COLUMN_LOGICAL_TYPE.call(types, index);
-                long cast = CastApi.CREATE_CAST_FUNCTION.call();
-                CastApi.CAST_FUNCTION_SET_SOURCE_TYPE.call(cast, text);
-                CastApi.CAST_FUNCTION_SET_TARGET_TYPE.call(cast, target);
-                CastApi.CAST_FUNCTION_SET_EXTRA_INFO.call(cast, index + 1L);
-                CastApi.CAST_FUNCTION_SET_FUNCTION.call(cast, CALLBACK);
-                require(CastApi.REGISTER_CAST_FUNCTION.call(connection, cast));
-                destroy(CastApi.DESTROY_CAST_FUNCTION, cast, arena);
-                destroy(CastApi.DESTROY_LOGICAL_TYPE, target, arena);
-            }
-            destroy(CastApi.DESTROY_LOGICAL_TYPE, text, arena);
-            CastApi.DESTROY_RESULT.call(types);
-        }
-    }
-
-    private static void require(long state) {
-        if ((int) state != 0) {
-            throw new IllegalStateException("DuckDB refused to replace a cast");
-        }
-    }
-
-    private static void destroy(CastApi destructor, long handle, Arena arena) {
-        destructor.call(arena.allocateFrom(JAVA_LONG, handle).address());
+        CastApi.replace(
+                CastApi.handleOf(database),
+                Lists.map(TARGETS, target -> new CastApi.Cast("VARCHAR", target, CastApi.EXPLICIT)),
+                CALLBACK);
     }
 
     /** @param ordinary on a database without these casts, in the same time zone, and used only by this thread */
@@ -115,36 +89,13 @@ record StrictCasts(
         return bound;
     }
 
-    private static long callback() {
-        FunctionDescriptor signature = FunctionDescriptor.of(JAVA_BOOLEAN, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
-        try {
-            return Linker.nativeLinker()
-                    .upcallStub(
-                            MethodHandles.lookup().findStatic(StrictCasts.class, "execute", signature.toMethodType()),
-                            signature,
-                            Arena.global())
-                    .address();
-        } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    /** Whatever escaped from here would end the process. */
     @SuppressWarnings("unused") // DuckDB calls it.
     private static boolean execute(long call, long rows, long input, long output) {
-        try (Arena arena = Arena.ofConfined()) {
-            try {
-                return CURRENT.get().castRows(call, rows, input, output, arena);
-            } catch (Throwable e) {
-                CastApi.CAST_FUNCTION_SET_ERROR.call(
-                        call, arena.allocateFrom(e.toString()).address());
-                return false;
-            }
-        }
+        return CastApi.reportingFailure(call, () -> CURRENT.get().castRows(call, rows, input, output));
     }
 
-    private boolean castRows(long call, long rows, long input, long output, Arena arena) {
-        String type = TARGETS.get((int) CastApi.CAST_FUNCTION_GET_EXTRA_INFO.call(call) - 1);
+    private boolean castRows(long call, long rows, long input, long output) {
+        String type = TARGETS.get(CastApi.indexOf(call));
         long texts = CastApi.VECTOR_GET_DATA.call(input);
         long validity = CastApi.VECTOR_GET_VALIDITY.call(input);
         long values = CastApi.VECTOR_GET_DATA.call(output);
@@ -155,10 +106,8 @@ record StrictCasts(
                 case Outcome.Value(MemorySegment bytes) ->
                     NativeCalls.MEMORY.asSlice(values + row * bytes.byteSize()).copyFrom(bytes);
                 case Outcome.Failure(String message) -> {
-                    // This makes the row NULL, and only what is returned makes it an error.
                     failure = failure.isEmpty() ? message : failure;
-                    CastApi.CAST_FUNCTION_SET_ROW_ERROR.call(
-                            call, arena.allocateFrom(failure).address(), row, output);
+                    CastApi.failRow(call, failure, row, output);
                 }
             }
         }
@@ -198,7 +147,7 @@ record StrictCasts(
                 long chunk = CastApi.FETCH_CHUNK.callWithResult(result);
                 long data = CastApi.VECTOR_GET_DATA.call(CastApi.DATA_CHUNK_GET_VECTOR.call(chunk, 0));
                 byte[] value = NativeCalls.MEMORY.asSlice(data, bytes).toArray(JAVA_BYTE);
-                destroy(CastApi.DESTROY_DATA_CHUNK, chunk, arena);
+                CastApi.DESTROY_DATA_CHUNK.destroy(chunk, arena);
                 return new Outcome.Value(MemorySegment.ofArray(value));
             } finally {
                 CastApi.DESTROY_RESULT.call(result.address());

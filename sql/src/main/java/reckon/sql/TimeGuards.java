@@ -43,10 +43,10 @@ final class TimeGuards {
             system.main.chr(30) || system.main.list_aggr("as list"(f), 'string_agg', system.main.chr(31) || system.main.chr(30)) \
             || system.main.chr(31), '\\x1e((?:[^%\\x1f]|%[^YGxc])*)\\x1f', 1)""";
 
-    /** These would go to TIMESTAMPTZ_NS, which is compared as if the run's zone were UTC. */
+    /** These would go to TIMESTAMPTZ_NS, which is compared as if the run's zone were UTC. A bare NULL is ambiguous. */
     private static final String IN_MICROSECONDS = Stream.of("DATE", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS")
             .reduce(
-                    "system.main.replace_type(v, NULL::TIMESTAMPTZ_NS, NULL::TIMESTAMPTZ)",
+                    "system.main.replace_type(system.main.replace_type(v, NULL, NULL::TIMETZ), NULL::TIMESTAMPTZ_NS, NULL::TIMESTAMPTZ)",
                     "system.main.replace_type(%s, NULL::%s, NULL::TIMESTAMP)"::formatted);
 
     static final List<String> MACROS = List.of(

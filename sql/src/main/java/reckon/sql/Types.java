@@ -138,4 +138,12 @@ public final class Types {
                 .toList();
         return new Type(Kind.STRUCT, "STRUCT(" + String.join(", ", spellings) + ")", 0, 0, fields);
     }
+
+    /** DuckDB's names for the expression's type and all types within it, outer ones first. */
+    static List<String> idsIn(JsonNode expression) {
+        return Nodes.all(declared(expression)).stream()
+                .filter(type -> type.has("id"))
+                .map(type -> Nodes.text(type, "id"))
+                .toList();
+    }
 }

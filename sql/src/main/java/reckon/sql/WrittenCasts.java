@@ -1,5 +1,6 @@
 package reckon.sql;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
@@ -59,12 +60,16 @@ final class WrittenCasts {
     }
 
     private static String withAllDigits(Session session, String query) {
+        Predicate<JsonNode> isExact =
+                cast -> Nodes.text(cast.path("type_expr"), "type_name").matches(EXACT_TYPE_NAMES);
+        return withOperands(session, query, isExact, " \"all digits\"(", ")");
+    }
+
+    /** The query with text around the operands of some explicit casts. */
+    static String withOperands(
+            Session session, String query, Predicate<JsonNode> isChosen, String opening, String closing) {
         WrittenCasts casts = new WrittenCasts(query);
-        for (JsonNode cast : castsIn(session, query, 0)) {
-            if (Nodes.text(cast.path("type_expr"), "type_name").matches(EXACT_TYPE_NAMES)) {
-                casts.wrapOperand(cast, " \"all digits\"(", ")");
-            }
-        }
+        castsIn(session, query, 0).stream().filter(isChosen).forEach(cast -> casts.wrapOperand(cast, opening, closing));
         return casts.text();
     }
 
@@ -214,21 +219,17 @@ final class WrittenCasts {
         return allGuarded;
     }
 
-    private static boolean readsText(JsonNode node) {
+    static boolean readsText(JsonNode node) {
         boolean isCast = Nodes.type(node).equals("OPERATOR_CAST");
         if ((!isCast && !ExprReader.JSON_READERS.contains(Nodes.function(node)))
-                || typesIn(node).noneMatch(id -> WholeText.of(id).isPresent())) {
+                || Types.idsIn(node).stream().noneMatch(id -> WholeText.of(id).isPresent())) {
             return false;
         }
         try {
             return !isCast || CastWriter.readsText(Types.of(Nodes.child(node, 0)), Types.of(node));
         } catch (Untranslatable _) {
-            return typesIn(Nodes.child(node, 0)).anyMatch(id -> id.matches("VARCHAR|ENUM|VARIANT"));
+            return Types.idsIn(Nodes.child(node, 0)).stream().anyMatch(id -> id.matches("VARCHAR|ENUM|VARIANT"));
         }
-    }
-
-    private static Stream<String> typesIn(JsonNode expression) {
-        return Nodes.all(Types.declared(expression)).stream().map(type -> Nodes.text(type, "id"));
     }
 
     /** Whether the operand is {@link WholeText#MACRO} of a text. */

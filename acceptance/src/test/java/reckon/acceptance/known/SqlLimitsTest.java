@@ -17,9 +17,9 @@ import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
 import reckon.sql.ReferenceRun;
 
-/** SQL that is refused or fails without need, or whose result is not DuckDB 1.5.1's. */
+/** SQL that is refused or fails without need. */
 class SqlLimitsTest {
-    private static final String START = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO middle(x) AS median(x);\n";
+    private static final String START = "CREATE VIEW t AS FROM 't/*.parquet';\n";
 
     private static InProcess engine;
 
@@ -33,12 +33,6 @@ class SqlLimitsTest {
     @AfterAll
     static void close() {
         engine.close();
-    }
-
-    private static List<String> rows(String query) {
-        InProcess.Run run = engine.run(START + "CREATE TABLE result AS " + query, InProcess.OPTIONS);
-        return RunningCluster.rows(
-                "SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet' ORDER BY 1");
     }
 
     @ParameterizedTest
@@ -62,34 +56,6 @@ class SqlLimitsTest {
                 throw new AssertionError(e);
             }
         });
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            SELECT DISTINCT middle(if(i = 1, 8.24, -8.93)) OVER () FROM t WHERE i < 2 | -0.35
-            SELECT parse_dirname('a/b.c', nullif(code, 'none')) IS NULL FROM t WHERE i = 0 | true
-            SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1 | 0
-            SELECT substring_grapheme(code, -6, 3) FROM t WHERE i = 0 | non
-            SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1   | DECIMAL(18,2)
-            """)
-    void aResultIsThatOfTheRelease(String query, String released) {
-        List<String> rows = rows(query);
-        ExpectedToFail.because(
-                "a result differs from DuckDB 1.5.1", () -> assertThat(rows).containsExactly(released));
-    }
-
-    @Test
-    void aNanThatIsComputedFromAnAliasKeepsItsSign() {
-        List<String> rows = rows("SELECT 'nan'::DOUBLE AS a, k + -a AS b, next_number('A', 1) FROM t WHERE i = 1");
-        ExpectedToFail.because("it is taken as positive", () -> assertThat(rows).containsExactly("nan,-nan,1"));
-    }
-
-    @Test
-    void theReferenceGivesNullForATextBesideATimeThatAMacroTries() {
-        String sql = START + """
-                CREATE MACRO times(pair) AS TRY_CAST(pair AS STRUCT(a TIMESTAMP, b DATE));
-                CREATE TABLE result AS SELECT times({a: concat('2027-01-04 03:15:0', k, ' PM'), b: DATE '2027-01-04'}) AS v FROM t""";
-        ExpectedToFail.because("the reference drops the PM", () -> engine.check(sql, InProcess.OPTIONS));
     }
 
     @Test

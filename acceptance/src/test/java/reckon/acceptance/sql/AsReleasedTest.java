@@ -49,6 +49,21 @@ class AsReleasedTest {
         return RunningCluster.rows("SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet'");
     }
 
+    /** Where both releases are right, the manual says which result holds. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT DISTINCT abs(middle(if(i = 1, 8.24, -8.93)) OVER () + 0.345) FROM t WHERE i < 2 | 0.005
+            SELECT parse_dirname('a/b.c', nullif(i::VARCHAR, '0')) FROM t WHERE i = 0              | a
+            SELECT i FROM t WHERE i < 2 ORDER BY (if(i = 0, 'B', 'a') COLLATE nocase, i) LIMIT 1   | 1
+            SELECT substring_grapheme(concat('non', i), -6, 3) FROM t WHERE i = 0                  | n
+            SELECT typeof(k::DECIMAL(18, 2) + k::DECIMAL(18, 2)) FROM t WHERE i = 1                | DECIMAL(19,2)
+            SELECT 'nan'::DOUBLE AS a, k + -a = a, next_number('A', 1) FROM t WHERE i = 1          | nan,true,1
+            """)
+    void aResultIsThatOfTheManual(String query, String expected) {
+        String sql = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO middle(x) AS median(x); CREATE TABLE result AS ";
+        assertThat(rows(engine.check(sql + query, InProcess.OPTIONS))).containsExactly(expected);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             round_even(x, 2)                              | 68.52

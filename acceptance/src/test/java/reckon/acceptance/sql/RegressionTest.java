@@ -198,7 +198,6 @@ class RegressionTest {
                 ANTI JOIN (SELECT to_days(i) AS w FROM t WHERE i IN (1, 2)) b ON v >= w""")).containsExactly("0", "1", "2");
     }
 
-    /** Stock DuckDB 2.0 reads stray memory for the rows without a match. */
     @Test
     void aLeftJoinInDuckDbCarriesArrays() {
         String arrays = """
@@ -215,10 +214,12 @@ class RegressionTest {
     }
 
     @Test
-    void aLeftJoinOfArraysDoesNotRunWhole() {
-        assertThatThrownBy(() -> rows("""
-                SELECT pair FROM t LEFT JOIN (SELECT i * 2 AS j, array_value(i, 7) AS pair FROM t) ON i = j
-                LIMIT 50 PERCENT""")).hasMessageContaining("split it into two");
+    void aLeftJoinOfArraysRunsWholeAndInTheReference() {
+        String query = """
+                SELECT count(*), count(pair), sum(pair[1])
+                FROM t LEFT JOIN (SELECT i * 2 AS j, array_value(i, 7) AS pair FROM t) ON i = j LIMIT 100 PERCENT""";
+        assertThat(rows(query)).containsExactly("2000,1000,499500");
+        engine.check(pipeline("CREATE TABLE result AS " + query), SPREAD);
     }
 
     @ParameterizedTest
@@ -314,13 +315,6 @@ class RegressionTest {
                 CREATE TABLE result AS SELECT t.i, rates.price FROM t ASOF LEFT JOIN (FROM t WHERE k > 2) rates ON t.i > rates.i"""), SPREAD);
         assertThat(run.uses(Rel.Opaque.class)).isFalse();
         assertThat(run.uses(Rel.AssignRange.class)).isTrue();
-    }
-
-    @Test
-    void theReferenceRefusesALeftJoinOfArrays() {
-        String sql = pipeline(
-                "CREATE TABLE result AS SELECT pair FROM t LEFT JOIN (SELECT i * 2 AS j, array_value(i, 7) AS pair FROM t) ON i = j");
-        assertThatThrownBy(() -> engine.check(sql, SPREAD)).hasMessageContaining("cast the array to a list");
     }
 
     @ParameterizedTest

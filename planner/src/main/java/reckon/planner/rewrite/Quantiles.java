@@ -32,8 +32,8 @@ final class Quantiles {
     private static final String INTERPOLATED =
             "CASE WHEN ? = 0 THEN CAST(? AS DOUBLE) ELSE CAST(? AS DOUBLE) * (1 - ?) + CAST(? AS DOUBLE) * ? END";
 
-    /** Rounded as DuckDB does it: 55 of 100 values reach the DECIMAL 0.55, but not the DOUBLE. */
-    private static final String REACHES_DOUBLE = "? >= ? - floor(? - CAST(? AS DOUBLE) * ?)";
+    /** With DuckDB's margin of 2^-50, so that 55 of 100 values reach the DOUBLE nearest to 0.55. */
+    private static final String REACHES_DOUBLE = "CAST(? AS DOUBLE) * ? - ? <= CAST(? AS DOUBLE) * power(2, -50)";
 
     private static final String REACHES_DECIMAL = "? * ? >= ? * ?";
 
@@ -121,7 +121,7 @@ final class Quantiles {
             Expr numerator = hugeint(new BigDecimal(text), type.scale());
             return first(template(REACHES_DECIMAL, Type.BOOLEAN, soFar.ref(), denominator, all, numerator));
         }
-        return first(template(REACHES_DOUBLE, Type.BOOLEAN, soFar.ref(), all, all, all, fraction));
+        return first(template(REACHES_DOUBLE, Type.BOOLEAN, all, fraction, soFar.ref(), all));
     }
 
     private static Expr hugeint(BigDecimal number, int zeros) {

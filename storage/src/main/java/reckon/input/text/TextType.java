@@ -126,7 +126,7 @@ public final class TextType {
     /** SQL that turns SQL for an {@link Exact#text} into the type, or into NULL if it does not fit. */
     public String cast(String text) {
         if (type.kind() == Type.Kind.TIMESTAMP) {
-            return "CASE WHEN %1$s LIKE '%%+00' THEN TRY_CAST(TRY_CAST(%1$s AS TIMESTAMPTZ) AS TIMESTAMP) ELSE TRY_CAST(%1$s AS TIMESTAMP) END"
+            return "CASE WHEN %1$s LIKE '%%+00' OR contains(%1$s, '/') THEN TRY_CAST(TRY_CAST(%1$s AS TIMESTAMPTZ) AS TIMESTAMP) ELSE TRY_CAST(%1$s AS TIMESTAMP) END"
                     .formatted(text);
         }
         if (type.children().isEmpty()) {

@@ -6,7 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
-import java.time.ZoneId;
+import reckon.sql.ZoneTable;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
@@ -23,6 +23,7 @@ import reckon.plan.Type.Kind;
 final class TimeText {
     private static final Pattern INFINITY = Pattern.compile("(?i)-?infinity");
     private static final Pattern ONE_DIGIT_HOUR = Pattern.compile("(?<=[-+])\\d(?=:|$)");
+    private static final Pattern UTC_REGIONS = Pattern.compile("Etc/(UTC|UCT|Universal|Zulu|Greenwich|GMT([-+]?0)?)");
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     /** As in strptime, %y reads 69 as 1969 and 68 as 2068. */
     private static final int FIRST_SHORT_YEAR = 69;
@@ -69,16 +70,20 @@ final class TimeText {
     private @Nullable Exact value(Matcher parts) {
         LocalDateTime local = date(parts).atTime(time(parts));
         String offset = part(parts, "o");
-        ZoneId zone = zone(offset.isEmpty() ? part(parts, "z") : offset);
+        String name = offset.isEmpty() ? part(parts, "z") : offset;
+        // Only DuckDB knows a region's offset.
+        boolean inRegion = name.contains("/") && !UTC_REGIONS.matcher(name).matches();
+        ZoneOffset zone = name.isEmpty() || inRegion ? null : offsetOf(name);
         // Where other values are local times, an instant among them is put on the same clock.
         boolean toRunsZone =
-                zone != null && offset.isEmpty() && strictness == Strictness.DETECTED && kind == Kind.TIMESTAMP;
+                !name.isEmpty() && offset.isEmpty() && strictness == Strictness.DETECTED && kind == Kind.TIMESTAMP;
+        if (inRegion && !((kind == Kind.TIMESTAMPTZ || toRunsZone) && ZoneTable.has(name))) {
+            return null;
+        }
         if (zone != null && (kind == Kind.TIMESTAMPTZ || toRunsZone || (!offset.isEmpty() && kind != Kind.DATE))) {
-            // Of a clock time that occurs twice, DuckDB too takes the later.
-            local = LocalDateTime.ofInstant(
-                    local.atZone(zone).withLaterOffsetAtOverlap().toInstant(), ZoneOffset.UTC);
+            local = local.minusSeconds(zone.getTotalSeconds());
         } else if (zone != null
-                && !(kind == Kind.TIMETZ && zone instanceof ZoneOffset)
+                && kind != Kind.TIMETZ
                 && (strictness == Strictness.DETECTING
                         || (strictness == Strictness.DETECTED && kind == Kind.TIMESTAMP_NS)
                         || !zone.equals(ZoneOffset.UTC))) {
@@ -100,6 +105,9 @@ final class TimeText {
         }
         String day = local.toLocalDate().toString();
         String clock = DateTimeFormatter.ISO_LOCAL_TIME.format(local);
+        if (inRegion) {
+            return new Exact(day + " " + clock + " " + name, null);
+        }
         return switch (kind) {
             case DATE -> new Exact(day, ticks[0]);
             case TIME -> new Exact(clock, ticks[0]);
@@ -160,14 +168,11 @@ final class TimeText {
         return LocalTime.of(hour, number(parts, "M", 0), number(parts, "S", 0), nanos);
     }
 
-    private static @Nullable ZoneId zone(String name) {
-        if (name.isEmpty()) {
-            return null;
-        }
-        String id = name.contains("/")
-                ? name
-                : ONE_DIGIT_HOUR.matcher(name.toUpperCase(Locale.ROOT)).replaceAll("0$0");
-        return ZoneId.of(id).normalized();
+    private static ZoneOffset offsetOf(String name) {
+        String offset = name.toUpperCase(Locale.ROOT).replace("UTC", "").replace("GMT", "");
+        return offset.isEmpty() || name.contains("/")
+                ? ZoneOffset.UTC
+                : ZoneOffset.of(ONE_DIGIT_HOUR.matcher(offset).replaceAll("0$0"));
     }
 
     private static int number(Matcher parts, String group, int otherwise) {
