@@ -24,7 +24,8 @@ import tools.jackson.databind.JsonNode;
  * </pre>
  */
 final class AsOfJoin {
-    static final String ADVICE = "write an inner or left one, and add the unmatched right rows by UNION ALL and ANTI JOIN";
+    static final String ADVICE =
+            "write an inner or left one, and add the unmatched right rows by UNION ALL and ANTI JOIN";
 
     private static final Set<Comparison> EQUALITIES = Set.of(Comparison.EQUAL, Comparison.NOT_DISTINCT);
 
@@ -78,7 +79,8 @@ final class AsOfJoin {
         return new Relation(
                 keepsRightRows(node)
                         ? withUnmatched(probes.rel(), found, keys, !kind.equals("RIGHT"))
-                        : new Rel.Join(Rel.JoinKind.valueOf(kind), probes.rel(), onePerTime, keys, Expr.Literal.TRUE, null),
+                        : new Rel.Join(
+                                Rel.JoinKind.valueOf(kind), probes.rel(), onePerTime, keys, Expr.Literal.TRUE, null),
                 Lists.join(
                         left.select(node.path("left_projection_map")).slots().stream()
                                 .map(slot -> kept.contains(slot) ? copies.get(kept.indexOf(slot)) : slot)
@@ -103,7 +105,8 @@ final class AsOfJoin {
                 List.of(),
                 List.of(WindowCall.of(place, "row_number")));
         Scope asking = new Scope(context, Relation.of(probes));
-        List<Rel.JoinKey> all = Lists.join(keys, List.of(new Rel.JoinKey(asking.column(Expr.bigint(1), "first"), place, false)));
+        List<Rel.JoinKey> all =
+                Lists.join(keys, List.of(new Rel.JoinKey(asking.column(Expr.bigint(1), "first"), place, false)));
         List<Rel.JoinKey> swapped = Lists.map(all, key -> new Rel.JoinKey(key.right(), key.left(), key.nullsEqual()));
         return isFull
                 ? new Rel.Join(Rel.JoinKind.FULL, asking.rel(), numbered, all, Expr.Literal.TRUE, null)

@@ -1,20 +1,20 @@
 package reckon.sql;
 
-import java.util.List;
+import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandles;
-import static java.lang.foreign.ValueLayout.JAVA_BOOLEAN;
-import java.util.function.BooleanSupplier;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.duckdb.DuckDBConnection;
 
 /** What it takes to replace casts through DuckDB's C API, each function named as in {@code duckdb.h} without its prefix. */
@@ -124,7 +124,8 @@ enum CastApi {
             return work.getAsBoolean();
         } catch (Throwable e) {
             try (Arena arena = Arena.ofConfined()) {
-                CAST_FUNCTION_SET_ERROR.call(call, arena.allocateFrom(e.toString()).address());
+                CAST_FUNCTION_SET_ERROR.call(
+                        call, arena.allocateFrom(e.toString()).address());
             }
             return false;
         }

@@ -1,9 +1,10 @@
 package reckon.sql;
 
-import java.util.Set;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
+
 /**
  * DuckDB counts the columns of a DISTINCT before it unnests a struct, and so compares too few.
  *
@@ -45,7 +46,8 @@ record DistinctFields() implements Mend {
                     && sql.next(select, "unnest", "unlist") < sql.endOfSelect(select)) {
                 int last = sql.endOfSelect(select) - 1;
                 edits.add(new Fragment.Edit(select, select + 1, "SELECT DISTINCT * FROM (SELECT "));
-                edits.add(new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + ")"));
+                edits.add(
+                        new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + ")"));
             }
         }
         return sql.text(edits);

@@ -1,10 +1,10 @@
 package reckon.sql;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A run of tokens of a pipeline file. */
 record Fragment(String file, List<Token> tokens) {
@@ -82,7 +82,8 @@ record Fragment(String file, List<Token> tokens) {
 
     /** As the keyword is in {@code t.order} and {@code AS limit}, but not after the number {@code 1.}. */
     private boolean isName(int index) {
-        return at(index - 1).is("as") || (at(index - 1).is(".") && !at(index - 2).text().matches("\\d+"));
+        return at(index - 1).is("as")
+                || (at(index - 1).is(".") && !at(index - 2).text().matches("\\d+"));
     }
 
     /** Where the SELECT that has this token ends, without its order and limit. */
@@ -93,7 +94,8 @@ record Fragment(String file, List<Token> tokens) {
     /** Whether both have the same tokens, in any case of letters. */
     boolean isSpeltAs(Fragment other) {
         return size() == other.size()
-                && IntStream.range(0, size()).allMatch(i -> at(i).text().equalsIgnoreCase(other.at(i).text()));
+                && IntStream.range(0, size())
+                        .allMatch(i -> at(i).text().equalsIgnoreCase(other.at(i).text()));
     }
 
     /** Whether a copy of the formula has the same value, because it draws nothing at random. */

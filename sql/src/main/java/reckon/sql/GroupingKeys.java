@@ -1,14 +1,14 @@
 package reckon.sql;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
+
 /**
  * DuckDB makes two keys of one that grouping sets spell in two ways, and selects only one of them. Keys are bound in
  * pairs on trial, and each gets the first spelling that means the same.
@@ -99,12 +99,14 @@ record GroupingKeys() implements Mend {
         return query.planWith(query.statement().body().text(List.of(new Fragment.Edit(by, by, keys)))).stream()
                 .flatMap(plan -> Nodes.all(plan).stream())
                 .map(node -> node.path("groups"))
-                .filter(groups -> Nodes.text(groups.at("/0/children/0/value"), "value").equals(MARK))
+                .filter(groups ->
+                        Nodes.text(groups.at("/0/children/0/value"), "value").equals(MARK))
                 .anyMatch(groups -> repeats(List.of(groups.path(1), groups.path(3))));
     }
 
     @Override
     public String refusal() {
-        return "DuckDB loses a key that grouping sets spell in two ways; spell it the same in every set";
+        return "DuckDB loses a key that grouping sets spell in two ways; spell it the same in every set,"
+                + " and group by no column of an outer query";
     }
 }

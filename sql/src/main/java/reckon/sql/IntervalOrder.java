@@ -1,16 +1,17 @@
 package reckon.sql;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.TreeMap;
-import java.util.Locale;
+import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+
 /**
  * Some functions of DuckDB compare intervals by months, then days, then the time, so that 72 hours are less than a day.
  * Their kin, which take the whole length, stand in for them. The others have none, and are refused.
@@ -121,7 +122,8 @@ record IntervalOrder(Session session, Predicate<String> isMacro) implements Mend
                     && arguments.getFirst().isRepeatable()) {
                 Fragment first = arguments.getFirst();
                 int comma = call + 2 + first.size();
-                Fragment value = first.slice(first.at(0).is("distinct") || first.at(0).is("all") ? 1 : 0, first.size());
+                Fragment value =
+                        first.slice(first.at(0).is("distinct") || first.at(0).is("all") ? 1 : 0, first.size());
                 edits.add(new Fragment.Edit(call, call, "arg_" + function));
                 edits.add(new Fragment.Edit(comma, comma, ", " + rewritten(value) + ","));
             }

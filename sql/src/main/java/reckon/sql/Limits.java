@@ -18,7 +18,7 @@ final class Limits {
     static final long PLAN_BYTES_PER_CHARACTER = 500;
 
     /** Of a statement with its macros and aliases written out, beyond its own length. Any more would pass {@link #PLAN_BYTES}. */
-    static final int TERMS = 400_000;
+    static final int TERMS = 250_000;
 
     /** A path or an option is any constant expression, and the coordinator computes it. */
     static final int CONSTANT_SECONDS = 30;

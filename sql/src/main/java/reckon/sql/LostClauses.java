@@ -1,9 +1,10 @@
 package reckon.sql;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
+
 /**
  * Rewrites two forms of which DuckDB's parser drops a part.
  *

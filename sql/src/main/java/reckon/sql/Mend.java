@@ -1,6 +1,7 @@
 package reckon.sql;
 
 import tools.jackson.databind.JsonNode;
+
 /** A form that DuckDB computes wrongly and that its plan shows, with an equal one that it gets right. See {@link Mends}. */
 interface Mend {
     /** Whether this node of a plan is the form. */

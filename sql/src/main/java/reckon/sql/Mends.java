@@ -1,14 +1,15 @@
 package reckon.sql;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.function.Function;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
+import java.util.function.Function;
 import reckon.plan.Lists;
+import tools.jackson.databind.JsonNode;
+
 /**
  * Keeps the known faults of DuckDB out of a pipeline. It edits the text of statements, so planned statements, those that
  * run whole and the reference run all get the same.

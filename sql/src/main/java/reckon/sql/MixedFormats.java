@@ -1,12 +1,12 @@
 package reckon.sql;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
+import java.util.stream.IntStream;
 import reckon.plan.Expr;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Among formats with and without an offset, DuckDB gives a local time the offset of an earlier row. So each format gets a
@@ -38,10 +38,12 @@ record MixedFormats(Session session) implements Mend {
         for (int call = 0; call < sql.size(); call++) {
             if (PARSERS.contains(sql.callAt(call)) && !sql.at(call - 1).is(".")) {
                 List<Fragment> arguments = sql.items(call + 1);
-                int count = arguments.size() == 2 && arguments.getFirst().isRepeatable() ? count(arguments.getLast()) : 0;
+                int count =
+                        arguments.size() == 2 && arguments.getFirst().isRepeatable() ? count(arguments.getLast()) : 0;
                 if (count > 1) {
                     String text = rewritten(arguments.getFirst());
-                    String each = oneByOne(sql.callAt(call), text, arguments.getLast().text(), count);
+                    String each =
+                            oneByOne(sql.callAt(call), text, arguments.getLast().text(), count);
                     edits.add(new Fragment.Edit(call, sql.closing(call + 1), each));
                     call = sql.closing(call + 1);
                 }

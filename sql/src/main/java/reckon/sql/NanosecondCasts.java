@@ -1,12 +1,13 @@
 package reckon.sql;
 
-import java.util.List;
-import reckon.plan.Lists;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static reckon.sql.NativeCalls.MEMORY;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+import reckon.plan.Lists;
 
 /**
  * Replaces DuckDB's casts of nanoseconds, which round 23:59:59.9999999 into the next day, with casts that cut. Every
@@ -45,7 +46,8 @@ public enum NanosecondCasts {
 
     @SuppressWarnings("unused") // DuckDB calls it.
     private static boolean execute(long call, long rows, long input, long output) {
-        return CastApi.reportingFailure(call, () -> values()[CastApi.indexOf(call)].castRows(call, rows, input, output));
+        return CastApi.reportingFailure(
+                call, () -> values()[CastApi.indexOf(call)].castRows(call, rows, input, output));
     }
 
     private boolean castRows(long call, long rows, long input, long output) {

@@ -133,9 +133,11 @@ final class NestedTimes {
         if (givesNull && Types.idsIn(node).size() > 1 && WrittenCasts.readsText(node)) {
             List<JsonNode> operand = Nodes.all(node);
             if (operand.stream().anyMatch(NestedTimes::isColumn)
-                    && operand.stream().noneMatch(part -> Nodes.text(part, "value").contains(WholeText.COMPLAINT))) {
-                throw new Refusal("the reference run could read only a part of a time that is nested in this TRY_CAST or"
-                        + " from_json; cast each text by itself, or the value in a subquery outside any macro");
+                    && operand.stream()
+                            .noneMatch(part -> Nodes.text(part, "value").contains(WholeText.COMPLAINT))) {
+                throw new Refusal(
+                        "the reference run could read only a part of a time that is nested in this TRY_CAST or"
+                                + " from_json; cast each text by itself, or the value in a subquery outside any macro");
             }
         }
         JsonNode first = node.at("/case_checks/0");

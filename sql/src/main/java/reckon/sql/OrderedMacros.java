@@ -1,11 +1,12 @@
 package reckon.sql;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+
 /**
  * DuckDB drops the order of a macro that is called as a window function. Such a call gets a macro of its own, which takes
  * the keys as arguments.
@@ -68,7 +69,8 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
             int direction = key.next(0, "asc", "desc", "nulls");
             parameters.add(Sql.identifier("sort key " + keys.size()));
             arguments.add(key.slice(0, direction).text());
-            keys.add(parameters.getLast() + " " + key.slice(direction, key.size()).text());
+            keys.add(parameters.getLast() + " "
+                    + key.slice(direction, key.size()).text());
         }
         String twin = macro.key() + " in order " + macros.size();
         definer.accept(macro.renamed(twin, ordered(macro, String.join(", ", parameters), String.join(", ", keys))));
@@ -76,7 +78,8 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
         int first = call + (sql.at(call + 2).is("distinct") || sql.at(call + 2).is("all") ? 3 : 2);
         String opening = Sql.identifier(twin) + sql.slice(call + 1, first).text() + " ";
         return List.of(
-                new Fragment.Edit(call, first - 1, opening + String.join(", ", arguments) + (first < order ? ", " : "")),
+                new Fragment.Edit(
+                        call, first - 1, opening + String.join(", ", arguments) + (first < order ? ", " : "")),
                 new Fragment.Edit(order, end - 1, ""));
     }
 
@@ -85,7 +88,8 @@ record OrderedMacros(Session session, Map<String, Definition> macros, Consumer<D
         List<Fragment.Edit> edits = new ArrayList<>();
         for (MacroBody body : MacroBody.allIn(text, 0)) {
             int open = body.parameters();
-            edits.add(new Fragment.Edit(open, open, "(" + parameters + (text.at(open + 1).is(")") ? "" : ", ")));
+            edits.add(new Fragment.Edit(
+                    open, open, "(" + parameters + (text.at(open + 1).is(")") ? "" : ", ")));
         }
         for (int call = 0; call < text.size(); call++) {
             if (BuiltIn.AGGREGATES.contains(text.callAt(call))) {

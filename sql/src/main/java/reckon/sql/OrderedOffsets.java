@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.List;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+
 /**
  * DuckDB counts the NULLs that {@code lag} or {@code lead} should ignore if the call has an order of its own. Where the
  * frame is the whole partition, that order can be the window's.

@@ -80,11 +80,13 @@ final class ReferenceStatements {
         }
         Optional<JsonNode> writtenPlan = plan(written.select(overEmpty(written)));
         Definition mended = writtenPlan.map(plan -> mends.mended(written, plan)).orElse(written);
-        Definition definition = (mended.equals(written) ? writtenPlan : plan(mended.select(overEmpty(mended)))).stream()
-                .flatMap(plan -> releasedCalls.rewritten(mended, plan))
-                .filter(released -> plan(released.select(overEmpty(released))).isPresent())
-                .findFirst()
-                .orElse(mended);
+        Definition definition = (mended.equals(written) ? writtenPlan : plan(mended.select(overEmpty(mended))))
+                .stream()
+                        .flatMap(plan -> releasedCalls.rewritten(mended, plan))
+                        .filter(released ->
+                                plan(released.select(overEmpty(released))).isPresent())
+                        .findFirst()
+                        .orElse(mended);
         String overEmpty = overEmpty(definition);
         String query = definition.select(overEmpty);
         Optional<JsonNode> plan = plan(query);
@@ -154,7 +156,8 @@ final class ReferenceStatements {
     /** @return whether each cast of a text to a date or time has a guard where it is written */
     private boolean check(JsonNode plan, String query) {
         if (Nodes.all(plan).stream().anyMatch(AsOfJoin::keepsRightRows)) {
-            throw new Refusal("DuckDB loses rows of an ASOF RIGHT or FULL JOIN; for the reference run, " + AsOfJoin.ADVICE);
+            throw new Refusal(
+                    "DuckDB loses rows of an ASOF RIGHT or FULL JOIN; for the reference run, " + AsOfJoin.ADVICE);
         }
         CutConstants.check(plan);
         compared.guard(plan, query);

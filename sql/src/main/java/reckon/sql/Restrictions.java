@@ -163,10 +163,6 @@ final class Restrictions {
             return new Refusal("PIVOT needs its values listed, as in ON kind IN ('a', 'b'), because a table's columns"
                     + " must be known before the run");
         }
-        if (cause.contains("inequal num bindings")
-                && query.toLowerCase(Locale.ROOT).contains("ordinality")) {
-            return new Refusal("WITH ORDINALITY on a constant is not supported; select row_number() OVER () from it");
-        }
         if (cause.startsWith("Max expression depth")) {
             Fragment sql = Fragment.of(query);
             long ctes = IntStream.range(0, sql.size())

@@ -2,6 +2,7 @@ package reckon.sql;
 
 import java.util.Set;
 import java.util.stream.Collectors;
+
 /** DuckDB's time zones. The JDK has rules of another date, so nothing that reads or computes a time may use those. */
 public final class ZoneTable {
     private static final Set<String> NAMES =

@@ -1,8 +1,9 @@
 package reckon.sql;
 
 import java.util.regex.Pattern;
-import tools.jackson.databind.JsonNode;
 import reckon.plan.Lists;
+import tools.jackson.databind.JsonNode;
+
 /**
  * The casts of nanoseconds that {@link NanosecondCasts} cannot replace: those that add or remove a zone. They go by way of
  * one that it has replaced.
@@ -40,7 +41,8 @@ record ZonedNanoseconds(Session session) implements Mend {
 
     @Override
     public boolean hidesIn(Mends.Query query) {
-        return query.texts().stream().anyMatch(sql -> MAKES_NANOSECONDS.matcher(sql.text()).find())
+        return query.texts().stream()
+                        .anyMatch(sql -> MAKES_NANOSECONDS.matcher(sql.text()).find())
                 && query.planWith(rewritten(query)).isPresent();
     }
 
@@ -54,7 +56,8 @@ record ZonedNanoseconds(Session session) implements Mend {
         while (Nodes.text(type, "type_name").matches("(?i)list|array")) {
             type = Nodes.child(type, 0);
         }
-        return Nodes.text(type, "type_name").matches("(?i)time(stamp)?(_?tz| with time zone)|timestamp(_[mu]?s)?|datetime")
+        return Nodes.text(type, "type_name")
+                        .matches("(?i)time(stamp)?(_?tz| with time zone)|timestamp(_[mu]?s)?|datetime")
                 && type.path("children").isEmpty()
                 && !Nodes.text(cast.path("child"), "class").equals("CONSTANT")
                 && !Nodes.text(cast.path("child"), "function_name").equals("replace_type");

@@ -66,7 +66,6 @@ class RefusalTest {
             PIVOT v ON a USING count(*)                                       | 2 | PIVOT needs its values listed
             FROM v POSITIONAL JOIN v w                                        | 2 | POSITIONAL JOIN is not supported
             FROM v ASOF JOIN v w USING (a) POSITIONAL JOIN v u                | 2 | POSITIONAL JOIN is not supported
-            FROM range(3) WITH ORDINALITY                                     | 2 | row_number() OVER ()
             SELECT CASE WHEN a > 0 THEN next_number('A', 1) END FROM v        | 2 | inside CASE
             SELECT next_number('A', a) FROM v LIMIT 5%                        | 2 | cannot also use next_number
             CREATE MACRO m(x) AS x;~SELECT m(a) FROM v LIMIT 5%               | 3 | cannot also use a macro

@@ -195,3 +195,5 @@ SELECT id, b NOT IN (SELECT y FROM r WHERE a = x AND a = x) FROM l
 -- What DuckDB 1.5 allowed or meant
 SELECT a // b, a % b, d % 0, list_transform(li, v -> v + 1), s ~ 'n', s !~ 'a.t' FROM l
 SELECT isnan('nan'::FLOAT), signbit('-nan'::DOUBLE), signbit('nan'::DOUBLE)
+FROM range(5, 2, -1) WITH ORDINALITY
+FROM unnest(['z', 'a', 'm']) WITH ORDINALITY

@@ -1,6 +1,6 @@
 -- One query or pipeline a line, over the tables of SampleTables. Each has a statement that runs whole on one worker.
 WITH RECURSIVE c(n) AS (SELECT x FROM r UNION SELECT n + 3 FROM c WHERE n < 9) SELECT n, getvariable('odd'), current_date > DATE '2020-01-01' FROM c -- done
-SELECT id, z FROM l ASOF FULL JOIN (SELECT DISTINCT ON (y) * FROM read_parquet('r.parquet') ORDER BY y, z) ON b >= y
+SELECT id, z FROM l ASOF LEFT JOIN (SELECT DISTINCT ON (y) * FROM read_parquet('r.parquet') ORDER BY y, z) ON b >= y AND id + y <> 7
 SELECT count(*) FROM l WHERE s COLLATE NOCASE = 'ant'
 SELECT lower(s::VARCHAR), n FROM (SELECT 'x' || count(*) AS s, count(*) AS n FROM l GROUP BY l.s COLLATE NOCASE)
 SELECT id, (CASE WHEN a > 2 THEN 'high' ELSE 'low' END)::ENUM('low', 'high') > 'low'::ENUM('low', 'high') FROM l

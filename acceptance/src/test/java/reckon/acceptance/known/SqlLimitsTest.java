@@ -1,10 +1,8 @@
 package reckon.acceptance.known;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
 import reckon.sql.ReferenceRun;

@@ -60,7 +60,8 @@ class AsReleasedTest {
             SELECT 'nan'::DOUBLE AS a, k + -a = a, next_number('A', 1) FROM t WHERE i = 1          | nan,true,1
             """)
     void aResultIsThatOfTheManual(String query, String expected) {
-        String sql = "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO middle(x) AS median(x); CREATE TABLE result AS ";
+        String sql =
+                "CREATE VIEW t AS FROM 't/*.parquet'; CREATE MACRO middle(x) AS median(x); CREATE TABLE result AS ";
         assertThat(rows(engine.check(sql + query, InProcess.OPTIONS))).containsExactly(expected);
     }
 

@@ -1,23 +1,23 @@
 package reckon.acceptance.sql;
 
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import reckon.plan.Lists;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
+import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.sql.ReferenceRun;
 
@@ -53,7 +53,8 @@ class MendsTest {
                 FROM (VALUES (1, '01.07.2027 12:00 +0530'), (2, '01.07.2027 22:00'), (3, '01.12.2027 12:00 -0100'),
                 (4, '01.12.2027 22:00'), (5, 'never')) v(id, seen)""");
         engine.write("trips", 2, "SELECT i AS id, i % 3 AS line, 10 * i AS km FROM range(6) r(i)");
-        engine.write("fares", 2, "SELECT i AS fare, 1 + i % 40 AS line, 25 * (i // 80) AS from_km FROM range(120) r(i)");
+        engine.write(
+                "fares", 2, "SELECT i AS fare, 1 + i % 40 AS line, 25 * (i // 80) AS from_km FROM range(120) r(i)");
     }
 
     @AfterAll
@@ -63,7 +64,9 @@ class MendsTest {
 
     /** With only the views that it names. */
     private static String pipeline(String macros, String query) {
-        return VIEWS.lines().filter(view -> (macros + query.replace("spans", "spans stays")).contains(view.split(" ", -1)[2]))
+        return VIEWS.lines()
+                        .filter(view ->
+                                (macros + query.replace("spans", "spans stays")).contains(view.split(" ", -1)[2]))
                         .collect(Collectors.joining("\n"))
                 + macros + "\nCREATE TABLE result AS " + query;
     }
@@ -102,7 +105,6 @@ class MendsTest {
             SELECT land AS l, count(*) FROM sales GROUP BY GROUPING SETS ((l, way), (1)) HAVING count(*) > 1 | dk,2; dk,3
             SELECT land, count(*) FROM sales GROUP BY sales.land, ROLLUP (way, land) HAVING land = 'se' | se,1; se,1; se,1
             SELECT id, (SELECT count(l) FROM (SELECT i.land AS l FROM sales i WHERE i.id <= o.id GROUP BY GROUPING SETS ((i.land, i.way), (land)))) FROM sales o | 1,2; 2,3; 3,5; 4,5
-            SELECT id, (SELECT count(*) FROM (SELECT i.way FROM sales i GROUP BY o.land, ROLLUP (i.way))) FROM sales o WHERE id = 1 | 1,3
             PIVOT (SELECT land, way, id FROM sales) ON way IN ('web', 'till') USING sum(id) FILTER (id < 4) | dk,1,2; se,3,null
 
             SELECT DISTINCT unnest(shop), way FROM sales | dk,1,true,till; dk,1,true,web; se,1,true,web
@@ -146,9 +148,11 @@ class MendsTest {
 
     @Test
     void aCheckIsMendedToo() {
-        String sql = pipeline("", "SELECT id FROM stays; SELECT id FROM stays WHERE least(stay, cap) %s cap AND id = 1");
+        String sql =
+                pipeline("", "SELECT id FROM stays; SELECT id FROM stays WHERE least(stay, cap) %s cap AND id = 1");
         engine.check(sql.formatted("="), InProcess.OPTIONS);
-        assertThatThrownBy(() -> engine.run(sql.formatted("<"), InProcess.OPTIONS)).hasMessageContaining("found 1 row");
+        assertThatThrownBy(() -> engine.run(sql.formatted("<"), InProcess.OPTIONS))
+                .hasMessageContaining("found 1 row");
     }
 
     @Test
@@ -173,6 +177,7 @@ class MendsTest {
             SELECT MAP([[stay]], [1])[[cap]] FROM stays                                  | their epoch()
             SELECT cast_to_type(t, NULL::TIMESTAMPTZ) FROM ends                          | first cast a TIMESTAMP_NS
             SELECT DISTINCT unnest(shop), way FROM sales s ORDER BY s.way                | write name.*
+            SELECT (SELECT count(*) FROM (SELECT 1 FROM sales GROUP BY ROLLUP (o.land, way))) FROM sales o | of an outer query
             SELECT seen.try_strptime(['%H:%M %z', '%H:%M']) FROM scans                   | give each format a call
             SELECT lag(amount ORDER BY land IGNORE NULLS) OVER (ORDER BY id) FROM sales  | move that order into the window
             """)
@@ -184,7 +189,8 @@ class MendsTest {
 
     @Test
     void aMacroWithTwoOrdersIsRefused() {
-        String sql = pipeline("CREATE MACRO top(x) AS first(x ORDER BY x);", "SELECT top(id ORDER BY way) OVER () FROM sales");
+        String sql = pipeline(
+                "CREATE MACRO top(x) AS first(x ORDER BY x);", "SELECT top(id ORDER BY way) OVER () FROM sales");
         assertThatThrownBy(() -> engine.plan(sql, InProcess.OPTIONS)).hasMessageContaining("keep one");
     }
 

@@ -6,7 +6,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
-import reckon.sql.ZoneTable;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
@@ -18,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
+import reckon.sql.ZoneTable;
 
 /** Reads dates and times as one type. It refuses what the type has no room for: a time of day, a zone or nanoseconds. */
 final class TimeText {

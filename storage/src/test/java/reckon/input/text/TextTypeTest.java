@@ -65,7 +65,8 @@ class TextTypeTest {
             TIMESTAMP_S  | 2027-07-01 23:30:00.5             |
             TIMESTAMP_NS | 9999-12-31 00:00:00               |
             TIMESTAMPTZ  | 2027-07-01 23:30:00 GMT+2         | 2027-07-01 21:30:00+00
-            TIMESTAMPTZ  | 2027-07-01 23:30:00 Europe/Berlin | 2027-07-01 21:30:00+00
+            TIMESTAMPTZ  | 2027-07-01 23:30:00 Europe/Berlin | 2027-07-01 23:30:00 Europe/Berlin
+            TIMESTAMPTZ  | 2027-07-01 23:30:00 Europe/Bonn   |
             TIMESTAMPTZ  | 2027-07-01 23:30:00 CST           |
             INTERVAL     | 1 day 03:15:00                    | 1 day 03:15:00
             INTERVAL     | 03:15:00 PM                       |
