@@ -45,9 +45,10 @@ final class BucketStore implements Store {
     public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
         SortedMap<String, Entry> found = new TreeMap<>();
         for (Glob glob : globs) {
-            Listing listing = new Listing(glob, root.folderPrefix());
+            Listing listing = new Listing(this, glob, root.folderPrefix());
             forEach(glob.prefix(), entry -> {
                 listing.notice(entry.path());
+                listing.pass(entry.path());
                 if (glob.matches(entry.path()) && !entry.path().endsWith("/")) {
                     listing.add(entry);
                 }

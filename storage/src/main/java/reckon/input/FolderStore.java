@@ -35,7 +35,7 @@ final class FolderStore implements Store {
             for (Glob glob : globs) {
                 // A folder that cannot be examined must not pass for an empty one.
                 if (!Files.notExists(root.resolve(glob.prefix()))) {
-                    Listing listing = new Listing(glob, root.toRealPath().toString());
+                    Listing listing = new Listing(this, glob, root.toRealPath().toString());
                     visit(confined(glob.prefix()), glob.prefix(), glob, listing);
                     found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
                 }
@@ -62,6 +62,7 @@ final class FolderStore implements Store {
     }
 
     private void visit(Path location, String path, Glob glob, Listing found) throws IOException {
+        found.pass(path);
         boolean matches = glob.matches(path);
         if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
             return;

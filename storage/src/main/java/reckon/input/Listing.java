@@ -51,11 +51,13 @@ final class Listing {
 
     private final Glob glob;
     private final String root;
+    private final Leftovers leftovers;
     private final SortedMap<String, Store.Entry> found = new TreeMap<>();
     private final Set<String> logs = ConcurrentHashMap.newKeySet();
 
     /** @param root where the store's paths start */
-    Listing(Glob glob, String root) {
+    Listing(Store store, Glob glob, String root) {
+        this.leftovers = new Leftovers(store, root);
         this.root = root;
         this.glob = glob;
     }
@@ -66,6 +68,11 @@ final class Listing {
             throw new ReckonException(
                     DATA, "More than " + MAX_FILES + " files match '" + glob + "'. Merge them, or split the run.");
         }
+    }
+
+    /** Is told of every name that the search comes across, whether it matches or not. */
+    void pass(String path) {
+        leftovers.notice(path);
     }
 
     /** Takes note of a path if it belongs to a table's log. A folder's ends in a slash. Any thread may call it. */
@@ -86,9 +93,11 @@ final class Listing {
      * @param threads how many may call it at once
      */
     SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
+        found.values().removeIf(this::marksFolder);
         // A file that is named in full is the user's own choice.
         if (!found.containsKey(glob.prefix())) {
             refuseTables(explore, threads);
+            leftovers.refuseAmong(found.keySet());
         }
         List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
         if (!others.isEmpty()) {
@@ -101,6 +110,14 @@ final class Listing {
             found.keySet().removeIf(glob::isForeign);
         }
         return found;
+    }
+
+    /** An object store has no folders, so tools write an empty object for each. */
+    private boolean marksFolder(Store.Entry entry) {
+        String path = entry.path();
+        return entry.bytes() == 0
+                && (path.endsWith("_$folder$")
+                        || !found.subMap(path + "/", path + (char) ('/' + 1)).isEmpty());
     }
 
     private void refuseTables(Consumer<String> explore, int threads) {
