@@ -17,6 +17,7 @@ import reckon.input.Disputes;
 import reckon.input.InputFiles;
 import reckon.input.InputPlace;
 import reckon.input.InputRoots;
+import reckon.input.InputSite;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
 import reckon.input.SpreadSite;
@@ -81,6 +82,7 @@ final class ClusterPlanning {
                         .orElseThrow());
         laps.time("turn", this::takeTurn);
         try {
+            InputSite spread = new SpreadSite(shared, machines);
             Catalog catalog = request.inputOnWorkers()
                     ? Catalog.onMachines(
                             machines,
@@ -89,10 +91,12 @@ final class ClusterPlanning {
                             shared,
                             request.input(),
                             warehouse)
-                    : Catalog.shared(new SpreadSite(shared, machines), request.input(), warehouse);
+                    : Catalog.shared(spread, request.input(), warehouse);
             catalog.keepTo(paths);
             catalog.remember(disputes);
-            return Planning.with(request, now, catalog, inputOf(request, scheduler), published, cluster, laps, work);
+            InputFiles input =
+                    new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
+            return Planning.with(request, now, catalog, input, published, cluster, laps, work);
         } finally {
             turns.release();
         }

@@ -75,7 +75,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             delivery.requireAsListed(pipeline.sources());
             requireCounted(request, delivery, pipeline.sources());
             List<Source> read = ReadFields.of(pipeline);
-            Pipeline checked = catalog.check(pipeline, read, input, delivery::isListed);
+            Pipeline checked = delivery.withComparedCopies(catalog.check(pipeline, read, input, delivery::isListed));
             try (SampledStatistics statistics = laps.time("samples", () -> SampledStatistics.open(read, samples::of))) {
                 return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));
             }

@@ -17,6 +17,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.Source.PinnedFile;
@@ -37,16 +39,23 @@ public final class Delivery {
 
     private final InputFiles files;
     private final SortedMap<String, ExpectedFile> expected = new TreeMap<>();
+    private final SortedMap<String, String> checksums = new TreeMap<>();
+    private final ListedChecksums comparison;
     private final Map<String, Long> found = new HashMap<>();
 
     /** @param list empty if none was given */
     public Delivery(InputFiles files, List<ExpectedFile> list) {
         this.files = files;
+        this.comparison = new ListedChecksums(files, checksums);
         for (ExpectedFile file : list) {
             String path = plain(file.path());
             ExpectedFile other = expected.put(path, file);
             if (other != null && !Objects.equals(other.bytes(), file.bytes())) {
                 throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different sizes.");
+            }
+            String earlier = file.checksum() == null ? null : checksums.put(path, file.checksum());
+            if (earlier != null && !earlier.equals(file.checksum())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different checksums.");
             }
         }
     }
@@ -92,6 +101,12 @@ public final class Delivery {
                                 faults.add(path + " would not be read, since '" + glob + "' does not match it")));
 
         refuse(faults);
+        refuse(comparison.compare(InputRecord.pinnedFiles(sources), found));
+    }
+
+    /** After {@link #requireAsListed}: without the copies whose listed checksum could not be compared. */
+    public Pipeline withComparedCopies(Pipeline pipeline) {
+        return pipeline.withSources(Lists.map(pipeline.sources(), comparison::withComparedCopies));
     }
 
     /** Whether the list says which files this source has. */
@@ -127,7 +142,7 @@ public final class Delivery {
         requireSizes(mayStillGrow(sources).keySet());
     }
 
-    /** The plain CSV files of folders whose size is not listed, with when they were written. A writer can stall for any time. */
+    /** The plain CSV files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
     private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
         Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
         for (Source source : sources) {
@@ -137,7 +152,9 @@ public final class Delivery {
                 Map<String, Long> times = InputFiles.writtenMillis(source);
                 for (PinnedFile file : source.files()) {
                     long written = times.getOrDefault(file.path(), 0L);
-                    if (listedBytes(file.path()) == null && !Copies.isPacked(file.path())) {
+                    if (listedBytes(file.path()) == null
+                            && !checksums.containsKey(file.path())
+                            && !Copies.isPacked(file.path())) {
                         recent.put(file, written);
                     }
                 }

@@ -16,7 +16,6 @@ import reckon.plan.night.FileRead;
  */
 final class ETags {
     private static final Pattern FORM = Pattern.compile("\"?(\\p{XDigit}{32})(?:-([1-9]\\d{0,4}))?\"?");
-    private static final int BUFFER_BYTES = 4 << 20;
 
     /** @param parts 0 if it was put whole */
     private record Tag(String digest, int parts) {
@@ -56,7 +55,7 @@ final class ETags {
 
     private static Optional<Boolean> gives(OpenFile file, Tag tag, Optional<Long> partBytes) {
         Optional<String> digest = switch (tag.parts()) {
-            case 0 -> Optional.of(HexFormat.of().formatHex(md5(file, 0, file.size())));
+            case 0 -> Optional.of(HexFormat.of().formatHex(file.digest("MD5", 0, file.size())));
             case 1 -> Optional.of(digestOfParts(file, file.size()));
             default -> partBytes.map(bytes -> digestOfParts(file, bytes));
         };
@@ -66,16 +65,8 @@ final class ETags {
     private static String digestOfParts(OpenFile file, long partBytes) {
         MessageDigest digest = DigestUtils.getMd5Digest();
         for (long at = 0; at < file.size(); at += partBytes) {
-            digest.update(md5(file, at, Math.min(file.size(), at + partBytes)));
+            digest.update(file.digest("MD5", at, Math.min(file.size(), at + partBytes)));
         }
         return HexFormat.of().formatHex(digest.digest());
-    }
-
-    private static byte[] md5(OpenFile file, long start, long end) {
-        MessageDigest digest = DigestUtils.getMd5Digest();
-        for (long at = start; at < end; at += BUFFER_BYTES) {
-            digest.update(file.read(at, (int) Math.min(BUFFER_BYTES, end - at)));
-        }
-        return digest.digest();
     }
 }

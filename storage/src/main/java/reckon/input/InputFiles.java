@@ -15,6 +15,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -95,7 +96,7 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
     /** @param mayGrow whether to look for their writers too */
     Map<String, Found> look(Collection<String> paths, Function<String, Collection<String>> holders, boolean mayGrow) {
         List<Wanted> wanted = paths.stream()
-                .map(path -> new Wanted(path, List.of(), "", List.of(), mayGrow))
+                .map(path -> new Wanted(path, List.of(), "", List.of(), mayGrow, null))
                 .toList();
         Map<String, Found> files = new HashMap<>();
         ask(
@@ -231,10 +232,14 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 .filter(path -> !found.containsKey(path))
                 .findFirst()
                 .ifPresent(path -> {
-                    throw machines.isEmpty()
-                            ? new ReckonException(ReckonException.Kind.DATA, path + " is missing.")
-                            : new ReckonException(TRANSIENT, "No machine with " + path + " answers and can read it.");
+                    throw unanswered(path);
                 });
+    }
+
+    ReckonException unanswered(String path) {
+        return machines.isEmpty()
+                ? new ReckonException(ReckonException.Kind.DATA, path + " is missing.")
+                : new ReckonException(TRANSIENT, "No machine with " + path + " answers and can read it.");
     }
 
     /** Asks one holder after the other until one has what was read, since the first nearly always settles it. */
@@ -280,6 +285,16 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             boolean mayRead,
             Consumer<Found> take,
             BooleanSupplier enough) {
+        askEach(files, holders, mayRead, (_, found) -> take.accept(found), enough);
+    }
+
+    /** @param take is given the machine too, which is empty for input that every worker can read */
+    void askEach(
+            List<Wanted> files,
+            Function<String, Collection<String>> holders,
+            boolean mayRead,
+            BiConsumer<String, Found> take,
+            BooleanSupplier enough) {
         if (files.isEmpty()) {
             return;
         }
@@ -288,7 +303,7 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
                 if (found.failure() != null) {
                     throw found.failure().on("");
                 }
-                take.accept(found);
+                take.accept("", found);
             }
             return;
         }
@@ -305,10 +320,11 @@ public record InputFiles(String root, InputSite shared, SortedMap<String, Remote
             }
         });
         while (replies.outstanding() > 0 && !enough.getAsBoolean()) {
-            replies.next(Long.MAX_VALUE).flatMap(Replies.Reply::answer).stream()
-                    .flatMap(List::stream)
-                    .filter(found -> found.failure() == null)
-                    .forEach(take);
+            replies.next(Long.MAX_VALUE)
+                    .ifPresent(reply -> reply.answer().stream()
+                            .flatMap(List::stream)
+                            .filter(found -> found.failure() == null)
+                            .forEach(found -> take.accept(reply.machine(), found)));
         }
     }
 }

@@ -1,5 +1,6 @@
 package reckon.input;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -10,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.input.csv.Unpacked;
+import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
 import reckon.plan.night.FileRead;
 
@@ -27,10 +29,17 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
      * @param version the ETag that it had when it was read, or empty
      * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
      * @param mayGrow whether to look for its writer
+     * @param digest if one of all its bytes is wanted
      */
-    public record Wanted(String path, List<FileRead> reads, String version, List<Long> starts, boolean mayGrow) {
+    public record Wanted(
+            String path,
+            List<FileRead> reads,
+            String version,
+            List<Long> starts,
+            boolean mayGrow,
+            @Nullable Digest digest) {
         Wanted(String path, List<FileRead> reads, String version, List<Long> starts) {
-            this(path, reads, version, starts, false);
+            this(path, reads, version, starts, false, null);
         }
 
         Wanted(String path, List<FileRead> reads) {
@@ -38,8 +47,12 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         }
     }
 
+    /** @param bytes how many there are thought to be */
+    public record Digest(String algorithm, long bytes) {}
+
     /**
      * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
+     * @param checksum empty unless a digest was wanted
      * @param failure if there is one, the rest says nothing
      */
     public record Found(
@@ -50,6 +63,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
             boolean asRead,
             boolean beingWritten,
             List<Unpacked.Start> starts,
+            String checksum,
             @Nullable Unreadable failure) {}
 
     private record Present(Store.Entry entry, Wanted wanted) {}
@@ -62,6 +76,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                         .mapToLong(file -> file.reads().stream()
                                         .mapToLong(ReadHash::bytesOf)
                                         .sum()
+                                + (file.digest() == null ? 0 : file.digest().bytes())
                                 + file.starts().stream()
                                         .mapToLong(bytes -> Math.min(bytes, LARGE_FILE_BYTES))
                                         .sum())
@@ -98,7 +113,7 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
         return Unreadable.unless(
                 file.path(),
                 () -> Failures.reading(file.path(), work),
-                failure -> failed.add(new Found(file.path(), 0, 0, "", false, false, List.of(), failure)));
+                failure -> failed.add(new Found(file.path(), 0, 0, "", false, false, List.of(), "", failure)));
     }
 
     private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
@@ -115,7 +130,15 @@ public record Inspection(String root, List<Wanted> files, boolean mayRead) {
                 isAsRead(store, entry, wanted),
                 written.contains(entry.path()),
                 starts,
+                wanted.digest() == null ? "" : checksumOf(store, entry, wanted.digest()),
                 null);
+    }
+
+    private static String checksumOf(Store store, Store.Entry entry, Digest digest) {
+        try (OpenFile file = store.open(entry)) {
+            file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
+            return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
+        }
     }
 
     private boolean isAsRead(Store store, Store.Entry entry, Wanted wanted) {

@@ -1,8 +1,10 @@
 package reckon.input;
 
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.codec.digest.DigestUtils;
 import reckon.parquet.ByteRange;
 import reckon.parquet.RandomAccess;
 
@@ -33,6 +35,15 @@ public interface OpenFile extends RandomAccess, AutoCloseable {
 
     /** Says that what is expected from now on will not be read again while the machine could cache it. */
     default void bypassCache() {}
+
+    default byte[] digest(String algorithm, long start, long end) {
+        int bufferBytes = 4 << 20;
+        MessageDigest digest = DigestUtils.getDigest(algorithm);
+        for (long at = start; at < end; at += bufferBytes) {
+            digest.update(read(at, (int) Math.min(bufferBytes, end - at)));
+        }
+        return digest.digest();
+    }
 
     /** A file for DuckDB that has at least these ranges, until this one is closed. */
     Path localPath(List<ByteRange> ranges);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
@@ -67,6 +68,23 @@ class DeliveryTest {
     void expectNamesEachFileOfASourceThatHasNoneYet() {
         assertThat(office.refusal("first", COUNT, "expect", expected("orders/a.csv", "orders/b.csv")))
                 .contains("orders/a.csv is missing", "orders/b.csv is missing");
+    }
+
+    @Test
+    void expectRefusesAFileOfTheRightSizeWithAnotherChecksum() throws IOException {
+        Path file = Files.createDirectories(office.input.resolve("orders")).resolve("a.csv");
+        String checksum = DigestUtils.sha256Hex("id\n6\n");
+        Files.writeString(file, "id\n7\n");
+        assertThat(office.refusal(
+                        "first", COUNT, "expect", List.of(Map.of("path", "orders/a.csv", "checksum", checksum))))
+                .contains("orders/a.csv has the checksum", "instead of " + checksum);
+        assertThat(office.refusal("first", COUNT, "expect", List.of(Map.of("path", "orders/a.csv", "checksum", "abc"))))
+                .contains("the checksum of orders/a.csv is no MD5");
+        Path list = Files.writeString(office.input.resolve("SHA256SUMS"), checksum + "  orders/a.csv\n");
+        assertThat(office.run("first", COUNT, "--expect", list).expect(1).err()).contains("has the checksum");
+
+        Files.writeString(file, "id\n6\n");
+        office.run("first", COUNT, "--expect", list).expect(0);
     }
 
     @Test
