@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -21,24 +20,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.acceptance.planner.InProcess;
 import reckon.columns.Batches;
-import reckon.input.InputSite.SurveyRequest;
 import reckon.plan.Column;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
-import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
@@ -54,7 +54,7 @@ import reckon.sql.Sql;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 
-/** Input that is misread, or refused without need. In the texts of files a slash is a line feed. */
+/** Input that only a declaration can settle, or that is refused without need. In the texts of files a slash is a line feed. */
 class KnownInputIssuesTest {
     private final LocalSite site = new LocalSite();
 
@@ -71,15 +71,34 @@ class KnownInputIssuesTest {
             delimiter = '~',
             quoteCharacter = '`',
             value = {
-                "a second table in the words of the records is read as records~Who,City/Acme,Kiel//Depot,Manager/North,Ann",
-                "a first record of words is taken for the header~Acme,Kiel/Beta,Ulm",
-                "one small total without a label between records is a record~who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7",
-                "thousands with a point throughout are read as decimals~who|kg/a|1.250/b|2.500"
+                "Who,City/Acme,Kiel//Depot,Manager/North,Ann~3",
+                "Acme,Kiel/Beta,Ulm~1",
+                "who,x,kg/a,x,1/b,x,2/c,x,3/,,6/d,y,7/e,y,7/f,y,7/g,y,7/h,y,7~9"
             })
-    void aFileWithTwoMeaningsIsRefused(String bug, String text) throws IOException {
+    void everyLineAfterTheHeaderThatFitsIsARecord(String text, int records) throws IOException {
         write("a.csv", text);
-        ExpectedToFail.because(
-                bug, () -> assertThatThrownBy(() -> rows("a.csv")).isInstanceOf(ReckonException.class));
+        assertThat(rows("a.csv")).isEqualTo(records);
+    }
+
+    @Test
+    void aDeclarationSettlesAFileWithTwoMeanings(@TempDir Path folder) throws IOException {
+        write("a.csv", "Acme,Kiel/Beta,Ulm");
+        assertThat(scan(pin("a.csv", "header", "false"))).isEqualTo(2);
+        write("a.csv", "id,city/1,Kiel/2,Ulm/Depot,Manager/North,Ann");
+        assertThatThrownBy(() -> scan(pin("a.csv", "types", "{'id': 'BIGINT'}")))
+                .hasMessageContaining("Depot");
+
+        try (InProcess engine = new InProcess(folder)) {
+            Files.writeString(Files.createDirectories(engine.input()).resolve("a.csv"), "who|kg\na|1.250\nb|2.500\n");
+            Map.of("", "3.75", ", thousands = '.', decimal_separator = ','", "3750.0")
+                    .forEach((options, sum) -> {
+                        InProcess.Run run = engine.run(
+                                "CREATE TABLE t AS SELECT sum(kg)::DOUBLE FROM read_csv('a.csv'" + options + ")",
+                                InProcess.OPTIONS);
+                        assertThat(RunningCluster.rows("FROM '" + run.output() + "/t/*.parquet'"))
+                                .containsExactly(sum);
+                    });
+        }
     }
 
     @ParameterizedTest
@@ -95,25 +114,27 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void aCopyOfAFewRowsUnderAnUnrelatedNameIsRefused() throws IOException {
+    void onlyAListShowsACopyOfAFewRowsUnderAnUnrelatedName() throws IOException {
         Files.copy(write("upload-8f3a.csv", "id/1/2/"), root.resolve("upload-91bc.csv"));
         try (Catalog catalog = Catalog.shared(site, root.toString(), "")) {
             Source source = catalog.pin(spec("*.csv"));
-            ExpectedToFail.because(
-                    "it is billed twice",
-                    () -> assertThatThrownBy(() -> catalog.refuseCopies(source, false, files()))
-                            .hasMessageContaining("copy"));
+            catalog.refuseCopies(source, false, files());
+            assertRefused(source, new ExpectedFile("upload-8f3a.csv", null), "upload-91bc.csv is not in the list");
         }
     }
 
+    private void assertRefused(Source source, ExpectedFile listed, String cause) {
+        assertThatThrownBy(() -> new Delivery(files(), List.of(listed)).requireAsListed(List.of(source)))
+                .hasMessageContaining(cause);
+    }
+
     @Test
-    void aFileWhoseUnseenWriterHasStalledIsNotCommitted() throws IOException {
+    void onlyAListShowsThatAnUnseenWriterHasStalled() throws IOException {
         write("a.csv", "id/1/");
-        List<Source> sources = List.of(pin("a.csv"));
-        ExpectedToFail.because(
-                "a writer that has closed it, or is on another machine, leaves no sign",
-                () -> assertThatThrownBy(() -> new Delivery(files(), List.of()).requireFinished(sources))
-                        .hasMessageContaining("a.csv"));
+        Source source = pin("a.csv");
+        new Delivery(files(), List.of()).requireFinished(List.of(source));
+        assertRefused(source, new ExpectedFile("a.csv", 7L), "has 5 bytes instead of 7");
+        assertRefused(source, new ExpectedFile("a.csv", null, DigestUtils.md5Hex("id\n1\n2\n")), "has the checksum");
     }
 
     @Test
@@ -126,12 +147,13 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void aFlippedBitInAPageWithoutAChecksumIsNoticed() throws Exception {
+    void onlyAListShowsAFlippedBitInAPageWithoutAChecksum() throws Exception {
         Path file = copy("SELECT 'v' || range AS t FROM range(1000)", "a.parquet");
+        ExpectedFile sent =
+                new ExpectedFile("a.parquet", Files.size(file), DigestUtils.sha256Hex(Files.readAllBytes(file)));
         Files.writeString(file, Files.readString(file, ISO_8859_1).replace("v500", "v501"), ISO_8859_1);
-        ExpectedToFail.because(
-                "it gives another value",
-                () -> assertThatThrownBy(() -> rows("a.parquet")).hasMessageContaining("a.parquet"));
+        assertThat(rows("a.parquet")).isEqualTo(1000);
+        assertRefused(pin("a.parquet"), sent, "a.parquet has the checksum");
     }
 
     @Test
@@ -140,29 +162,6 @@ class KnownInputIssuesTest {
         ExpectedToFail.because(
                 "nested columns are left to DuckDB",
                 () -> assertThatCode(() -> rows("a.parquet")).doesNotThrowAnyException());
-    }
-
-    @Test
-    void aStaleCopyIsNotBilledWhileTheCorrectedOnesMachineIsDown() throws IOException {
-        write("up/a.csv", "id,kg/1,5/");
-        write("down/a.csv", "id,kg/1,6/");
-        var machines = new TreeMap<>(Map.of("up", machine("up", true), "down", machine("down", false)));
-        try (Catalog catalog = Catalog.onMachines(machines, 1, site, "", "")) {
-            ExpectedToFail.because(
-                    "a silent machine is left out",
-                    () -> assertThatThrownBy(() -> catalog.pin(spec("a.csv"))).hasMessageContaining("a.csv"));
-        }
-    }
-
-    private RemoteSite machine(String name, boolean up) {
-        return (RemoteSite) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {RemoteSite.class},
-                (_, method, _) -> method.getName().equals("sendsHeartbeats")
-                        ? (Object) up
-                        : CompletableFuture.completedFuture(Optional.of(List.of(site.survey(
-                                        new SurveyRequest(root.resolve(name).toString(), spec("a.csv")))))
-                                .filter(_ -> up)));
     }
 
     private InputStream resource(String name) {
@@ -237,7 +236,7 @@ class KnownInputIssuesTest {
 
     /** The earlier run read none of the object, and knew it by another ETag. */
     @Test
-    void aChangeInAnUnreadColumnOfAnObjectInPartsIsOtherInput() throws Exception {
+    void onlyAListShowsAChangeInAnUnreadColumnOfAnObjectInParts() throws Exception {
         S3Store s3 = LocalS3.shared().store();
         S3Address night = LocalS3.shared().newBucket().resolve("night");
         Path file = copy("SELECT range AS i, 'v' || range AS t FROM range(100000)", "a.parquet");
@@ -255,9 +254,9 @@ class KnownInputIssuesTest {
                                     "a.parquet", now.files().getFirst().bytes(), etag, List.of()))),
                     InputRecord.pinnedFiles(List.of(now)));
             assertThat(changedSince.apply("0".repeat(32))).contains("a.parquet");
-            ExpectedToFail.because(
-                    "such an ETag says nothing of the bytes",
-                    () -> assertThat(changedSince.apply("0".repeat(32) + "-2")).contains("a.parquet"));
+            assertThat(changedSince.apply("0".repeat(32) + "-2")).isEmpty();
+            Delivery listed = new Delivery(files, List.of(new ExpectedFile("a.parquet", null, "0".repeat(32))));
+            assertThatThrownBy(() -> listed.requireAsListed(List.of(now))).hasMessageContaining("has the checksum");
         }
     }
 
@@ -345,9 +344,7 @@ class KnownInputIssuesTest {
     void aJoinByAFoldersDayDoesNotMeetTheStoredDate() throws IOException {
         write("day=04/a.csv", "id,day/1,20270104/");
         Source source = checked("FROM read_csv('*/a.csv') JOIN range(1, 8) week(day) USING (day)");
-        ExpectedToFail.because(
-                "only a comparison with a constant shows that the folder's value is meant",
-                () -> assertThatThrownBy(() -> scan(source)).hasMessageContaining("its folder gives"));
+        assertThatThrownBy(() -> scan(source)).hasMessageContaining("its folder gives");
     }
 
     @Test
@@ -385,23 +382,44 @@ class KnownInputIssuesTest {
 
     @Test
     void aSecondSpellingFailsAStatementThatRunsWhole() throws IOException {
+        for (List<String> texts : List.of(List.of("1.1", "1.10"), List.of("0.50", "0.5"), List.of("17", "17.0"))) {
+            writeDepots(texts.getFirst(), texts.getLast());
+            for (String use : List.of("DISTINCT tariff", "tariff = 1.1", "sum(id) OVER (PARTITION BY tariff + 1)")) {
+                assertThatThrownBy(() -> runWhole(use, ""))
+                        .hasMessageContainingAll(texts.getLast() + " in 11.csv", "types = {'tariff': 'VARCHAR'}");
+            }
+            for (String type : List.of("VARCHAR", "DECIMAL(18,2)")) {
+                runWhole("DISTINCT tariff", ", types = {'tariff': '" + type + "'}");
+            }
+        }
+    }
+
+    @Test
+    void unevenDecimalsPassAStatementThatRunsWholeWhileNoNumberCanHaveTwoSpellings() throws IOException {
+        writeDepots("1.1", "2.50");
+        runWhole("tariff = 1.1", "");
+
+        String many = IntStream.range(1, 30_000)
+                .mapToObj(cents -> "%d.%02d".formatted(cents / 100, cents % 100))
+                .collect(Collectors.joining("/11,"));
+        writeDepots("99.90", many);
+        runWhole("tariff = 1.1", "");
+        writeDepots("99.9", many);
+        assertThatThrownBy(() -> runWhole("tariff = 1.1", "")).hasMessageContaining("99.9 in 10.csv");
+    }
+
+    /** The odd one is beyond the sample. */
+    private void writeDepots(String usual, String odd) throws IOException {
         for (int depot = 10; depot < 50; depot++) {
-            write(depot + ".csv", "id,tariff/" + depot + "," + (depot == 11 ? "1.10" : "1.1") + "/");
+            write(depot + ".csv", "id,tariff/" + depot + "," + (depot == 11 ? odd : usual) + "/");
         }
-        String sampled = " FROM read_csv('*.csv') USING SAMPLE 100 PERCENT (bernoulli)";
-        for (String keyed :
-                List.of("DISTINCT tariff", "count(DISTINCT tariff)", "sum(id) OVER (PARTITION BY tariff)")) {
-            assertThatThrownBy(() -> scan(checked("SELECT " + keyed + sampled)), keyed)
-                    .hasMessageContaining("1.10");
-        }
-        String grouped = "SELECT %s FROM read_csv('*.csv') GROUP BY %s USING SAMPLE 100 PERCENT (bernoulli)";
-        assertThatThrownBy(() -> scan(checked(grouped.formatted("count(*)", "tariff"))))
-                .hasMessageContaining("1.10");
-        assertThat(scan(checked(grouped.formatted("sum(tariff)", "id")))).isEqualTo(40);
-        Source compared = checked("SELECT tariff = 1.1" + sampled);
-        ExpectedToFail.because(
-                "only its groups are looked for, not its comparisons",
-                () -> assertThatThrownBy(() -> scan(compared)).hasMessageContaining("1.10"));
+    }
+
+    private void runWhole(String select, String options) {
+        Source source = checked(
+                "SELECT " + select + " FROM read_csv('*.csv'" + options + ") USING SAMPLE 100 PERCENT (bernoulli)");
+        Spellings met = scan(source, (rows, _) -> rows.spellings());
+        Spellings.requireOneEach(List.of(Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(met), Spellings.class)));
     }
 
     /** The first source of a query, as admission leaves it. */

@@ -16,7 +16,7 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import tools.jackson.databind.JsonNode;
 
-/** Finds the columns that a statement which runs whole orders as text, or groups by, by following them through DuckDB's plan. */
+/** Finds the columns that a statement which runs whole orders as text, by following them through DuckDB's plan. */
 public final class OrderedTexts {
     private static final Pattern ORDERING = Pattern.compile("COMPARE_(LESS|GREATER|BETWEEN).*");
     private static final Pattern BY_LATER_ARGUMENTS = Pattern.compile("arg_?m(in|ax).*|m(in|ax)_by");
@@ -37,24 +37,11 @@ public final class OrderedTexts {
     /** For a column that cannot be followed. */
     private final Slot any = new Slot(List.of());
 
-    /** Whether the keys of groups are sought instead, of any type, but only where they are plain columns. */
-    private final boolean seeksKeys;
-
-    private OrderedTexts(boolean seeksKeys) {
-        this.seeksKeys = seeksKeys;
-    }
+    private OrderedTexts() {}
 
     /** Of the columns of its tables. */
     public static List<Column> in(Rel.Opaque statement) {
-        return foundIn(statement, new OrderedTexts(false));
-    }
-
-    /** Those of its tables' columns by which it groups, partitions or takes distinct values. */
-    public static List<Column> keysIn(Rel.Opaque statement) {
-        return foundIn(statement, new OrderedTexts(true));
-    }
-
-    private static List<Column> foundIn(Rel.Opaque statement, OrderedTexts texts) {
+        OrderedTexts texts = new OrderedTexts();
         JsonNode plan = Session.withEmptyDatabase("UTC", session -> {
             for (int i = 0; i < statement.names().size(); i++) {
                 List<Column> columns = statement.tables().get(i).columns();
@@ -73,7 +60,7 @@ public final class OrderedTexts {
         texts.slots(plan);
         Set<Slot> reached = new HashSet<>();
         for (Slot slot = texts.ordered.poll(); slot != null; slot = texts.ordered.poll()) {
-            if (reached.add(slot) && !(texts.seeksKeys && slot.equals(texts.any))) {
+            if (reached.add(slot)) {
                 texts.ordered.addAll(slot.sources);
             }
         }
@@ -99,11 +86,7 @@ public final class OrderedTexts {
             }
         }
         List<Slot> input = inputs.stream().flatMap(List::stream).toList();
-        if (seeksKeys) {
-            noteKeys(node, input);
-        } else {
-            noteOrdersOf(node, inputs, input);
-        }
+        noteOrdersOf(node, inputs, input);
         List<Slot> computed = Lists.map(
                 Lists.join(Nodes.list(node, "groups"), Nodes.list(node, "expressions")), value -> slot(value, input));
         return switch (type) {
@@ -152,18 +135,6 @@ public final class OrderedTexts {
         return columns;
     }
 
-    private void noteKeys(JsonNode node, List<Slot> input) {
-        List<JsonNode> keys =
-                new ArrayList<>(Lists.join(Nodes.list(node, "groups"), Nodes.list(node, "distinct_targets")));
-        for (JsonNode call : Nodes.list(node, "expressions")) {
-            keys.addAll(Nodes.list(call, "partitions"));
-            if (call.path("aggregate_type").asString("").equals("DISTINCT")) {
-                keys.addAll(Nodes.list(call, "children"));
-            }
-        }
-        keys.forEach(key -> ordered.add(slot(key, input)));
-    }
-
     private void noteOrdersOf(JsonNode node, List<List<Slot>> inputs, List<Slot> input) {
         node.properties().stream()
                 .filter(part -> !part.getKey().matches("children|conditions"))
@@ -210,9 +181,6 @@ public final class OrderedTexts {
 
     /** A value holds the texts of its operands, unless it is no text itself. */
     private Slot slot(JsonNode value, List<Slot> input) {
-        if (seeksKeys) {
-            return Nodes.type(value).equals("BOUND_REF") ? at(input, value.path("index")) : new Slot(List.of());
-        }
         if (Lambdas.isLambda(value) || (value.has("expression_class") && !isText(value))) {
             return new Slot(List.of());
         }

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,9 +23,11 @@ import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
+import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
+import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 
@@ -147,20 +148,37 @@ public final class Catalog implements AutoCloseable {
                             .get(column)))
                     .refuseIn(pipeline);
         }
-        return watching(withMeantKeys(pipeline));
+        return withOneSpellingEach(watching(pipeline));
     }
 
-    private Pipeline withMeantKeys(Pipeline pipeline) {
-        List<Source> sources = new ArrayList<>();
-        for (Source source : pipeline.sources()) {
-            SortedSet<String> keys =
-                    MeantKeys.of(pipeline, sources.size(), examples.getOrDefault(source.spec(), List.of()));
-            sources.add(keys.isEmpty() ? source : Pins.withMeantKeys(source, keys));
-            if (!keys.isEmpty()) {
-                pinned.put(source.spec(), Pins.withMeantKeys(pin(source.spec()), keys));
+    /** How a statement that runs whole uses a column is not known, so any that was detected as numbers may hold codes. */
+    private Pipeline withOneSpellingEach(Pipeline pipeline) {
+        List<Rel> operators = pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .toList();
+        if (operators.stream()
+                .noneMatch(rel ->
+                        rel instanceof Rel.Opaque whole && !whole.tables().isEmpty())) {
+            return pipeline;
+        }
+        Map<SourceSpec, Set<String>> reaching = new HashMap<>();
+        for (Rel rel : operators) {
+            if (rel instanceof Rel.Scan(int source, List<Column> columns)) {
+                SourceSpec spec = pipeline.sources().get(source).spec();
+                columns.stream()
+                        .filter(column -> csv.containsKey(spec)
+                                && TextOrders.reachesWholeStatement(pipeline, source, column.name()))
+                        .forEach(column -> reaching.computeIfAbsent(spec, _ -> new HashSet<>())
+                                .add(Layout.keyOf(column.name())));
             }
         }
-        return pipeline.withSources(sources);
+        reaching.forEach((spec, columns) -> pinned.put(
+                spec,
+                Pins.with(
+                        pin(spec),
+                        layout -> CsvSource.withOneSpellingEach(layout, columns, String.join(", ", spec.globs())))));
+        return pipeline.withSources(Lists.map(
+                pipeline.sources(), source -> reaching.containsKey(source.spec()) ? pin(source.spec()) : source));
     }
 
     private Pipeline watching(Pipeline pipeline) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -99,11 +98,6 @@ final class HivePartitions {
                 .filter(_ -> !text.contains("\uFFFD"))
                 .orElseThrow(() -> new ReckonException(DATA, refusal));
         return "coalesce(" + reader.cast(Sql.literal(exact.text())) + ", error(" + Sql.literal(refusal) + "))";
-    }
-
-    /** Empty for NULL, and for folders that disagree. */
-    static Optional<String> textOf(String spelled) {
-        return NULLS.contains(spelled) || spelled.contains("/") ? Optional.empty() : Optional.of(decode(spelled));
     }
 
     private static String decode(String text) {

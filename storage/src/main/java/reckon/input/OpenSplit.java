@@ -71,9 +71,7 @@ final class OpenSplit implements FileRows {
                 keyed[i] = Optional.ofNullable(pin.folderKeys().get(Layout.keyOf(column.name())))
                         // A warehouse's folders are named by the keys of runs.
                         .filter(_ -> !source.spec().published())
-                        .flatMap(HivePartitions::textOf)
-                        .flatMap(key -> KeyedColumn.of(
-                                column.name(), column.type(), key, !Pins.isMeantKey(source, column.name())))
+                        .map(key -> KeyedColumn.of(column, key, sql -> evaluate(sql, column)))
                         .orElse(null);
                 storedIndexes[i] = wanted.size();
                 wanted.add(
@@ -119,13 +117,16 @@ final class OpenSplit implements FileRows {
         return stored.spellings().in(pin.file().path());
     }
 
+    private Vector evaluate(String sql, Column column) {
+        try (BatchStream value = queries.query("SELECT " + sql, List.of(column.type()))) {
+            return Objects.requireNonNull(value.next()).vector(0);
+        }
+    }
+
     private Vector constant(int column, int count) {
         Vector constant = constants[column];
         if (constant == null) {
-            try (BatchStream value = queries.query(
-                    "SELECT " + constantSql[column], List.of(columns.get(column).type()))) {
-                constant = Objects.requireNonNull(value.next()).vector(0);
-            }
+            constant = evaluate(Objects.requireNonNull(constantSql[column]), columns.get(column));
             constants[column] = constant;
         }
         return Vectors.repeat(constant, 0, count);

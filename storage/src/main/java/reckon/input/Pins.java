@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -28,9 +27,6 @@ final class Pins {
 
     /** For each published file, the checksum of its manifest, or blanks if that has none. */
     private static final String CHECKSUMS = "checksums";
-
-    /** See {@link MeantKeys}. */
-    private static final String MEANT_KEYS = "meant_keys";
 
     private static final String LAYOUT = "layout.";
     private static final String FILENAME = "filename";
@@ -118,16 +114,6 @@ final class Pins {
         SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
         dialect.put(ANY_COPY, "");
         return new Source(source.spec(), source.fields(), source.files(), dialect);
-    }
-
-    static Source withMeantKeys(Source source, SortedSet<String> keys) {
-        SortedMap<String, String> dialect = new TreeMap<>(source.dialect());
-        dialect.put(MEANT_KEYS, String.join(",", keys));
-        return new Source(source.spec(), source.fields(), source.files(), dialect);
-    }
-
-    static boolean isMeantKey(Source source, String column) {
-        return List.of(source.dialect().getOrDefault(MEANT_KEYS, "").split(",")).contains(Layout.keyOf(column));
     }
 
     /** The source with other layouts. */

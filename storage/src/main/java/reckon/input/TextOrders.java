@@ -65,6 +65,14 @@ final class TextOrders {
         this.reasons = reasons;
     }
 
+    /** Whether the values of a source's column reach a statement that runs whole. */
+    static boolean reachesWholeStatement(Pipeline pipeline, int source, String column) {
+        TextOrders uses = new TextOrders((index, name) ->
+                Optional.of(new Reason(name, Doubt.CODES)).filter(_ -> index == source && name.equals(column)));
+        uses.walk(pipeline, (_, _) -> {});
+        return !uses.inWholeStatements.isEmpty();
+    }
+
     void refuseIn(Pipeline pipeline) {
         walk(pipeline, (reason, what) -> {
             throw new ReckonException(
@@ -99,9 +107,7 @@ final class TextOrders {
                         step,
                         "compare a value with texts that spell it in another way");
                 refuse(
-                        Stream.concat(matched(rel), keysOfWhole(rel))
-                                .flatMap(this::reasonsOf)
-                                .filter(reason -> reason.doubt == Doubt.CODES),
+                        matched(rel).flatMap(this::reasonsOf).filter(reason -> reason.doubt == Doubt.CODES),
                         step,
                         "take two codes for one number");
             }
@@ -229,15 +235,12 @@ final class TextOrders {
                 .filter(held::containsKey);
     }
 
-    private Stream<Expr> keysOfWhole(Rel rel) {
-        return rel instanceof Rel.Opaque opaque && heldBy(opaque).findAny().isPresent()
-                ? OrderedTexts.keysIn(opaque).stream().map(Column::ref)
-                : Stream.empty();
-    }
-
     private Stream<Expr> ordered(Rel rel) {
         if (rel instanceof Rel.Opaque opaque) {
-            return heldBy(opaque).findAny().isEmpty()
+            return heldBy(opaque)
+                            .map(Column::ref)
+                            .flatMap(this::reasonsOf)
+                            .allMatch(reason -> reason.doubt == Doubt.CODES)
                     ? Stream.empty()
                     : OrderedTexts.in(opaque).stream().map(Column::ref);
         }
@@ -263,7 +266,7 @@ final class TextOrders {
     }
 
     /** With all their parts. */
-    static Stream<Expr> formulas(Rel rel) {
+    private static Stream<Expr> formulas(Rel rel) {
         return switch (rel) {
             case Rel.Project project -> project.assignments().stream().flatMap(each -> parts(each.value()));
             case Rel.Filter filter -> parts(filter.predicate());

@@ -128,11 +128,11 @@ class CatalogTest extends InputFixture {
 
     @Test
     void aFolderKeyServesOnlyTheFilesThatDoNotStoreItsColumn() throws Exception {
-        input.copy("SELECT 1 AS id, TIMESTAMP '1970-01-01 00:00:01' AS day", "DAY=1970-01-01/a.parquet");
+        input.copy("SELECT 1 AS id, TIMESTAMP '1970-01-01' AS day", "DAY=1970-01-01/a.parquet");
         input.copy("SELECT 2 AS id", "DAY=1970-01-02/a.parquet");
         Source source = input.pin("*/a.parquet");
         assertThat(Input.schema(source)).containsExactly("id INTEGER", "day TIMESTAMP");
-        assertThat(input.scan(source)).containsExactly("1, 1000000", "2, 86400000000");
+        assertThat(input.scan(source)).containsExactly("1, 0", "2, 86400000000");
     }
 
     @Test

@@ -5,7 +5,6 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -14,17 +13,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
-import reckon.columns.Vectors;
 import reckon.plan.Expr;
-import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
 
 /** Which files a path stands for, in a folder and in a bucket. */
 class FoldersTest extends InputFixture {
@@ -150,101 +145,30 @@ class FoldersTest extends InputFixture {
                 "7~7::DOUBLE~8::DOUBLE",
                 "0.1~0.1::FLOAT~0.2::FLOAT",
                 "-7~-7::DECIMAL(38,2)~7::DECIMAL(38,2)",
-                "2027-01-04~20270104~20270105",
                 "Kiel~'Kiel'~'Ulm'",
-                "Kiel~'Total'~'Ulm'",
-                "Koeln~'Köln'~'Ulm'",
-                "20270104~'2027-01-04 late'~'2027-01-05 late'",
-                "20270104~DATE '2027-01-04'~DATE '2027-01-05'",
-                "bad_ems~'Bad Ems'~'Bad Elster'",
+                "Kiel~'Kiel'~'kiel'",
+                "K%C3%B6ln~'Köln'~'Koeln'",
+                "04~4~20270104",
+                "04~4~DATE '2027-01-04'",
+                "01~1~'2027-01'",
+                "7~7~NULL::BIGINT",
+                "__HIVE_DEFAULT_PARTITION__~''~'Ulm'",
+                "NULL~NULL::BIGINT~7",
+                "true~true~false",
+                "2027-01-04~TIMESTAMP '2027-01-04'~TIMESTAMP '2027-01-04 10:00'",
                 "2027-01-04~DATE '2027-01-04'~DATE '2027-01-05'"
             })
-    void aKeyMustAgreeWithTheStoredColumnOfItsName(String key, String same, String other) throws Exception {
-        mustAgree("k", key, same, other);
-    }
-
-    @ParameterizedTest
-    @CsvSource(
-            delimiter = '~',
-            quoteCharacter = '"',
-            value = {
-                "day~04~20270104~20270405",
-                "day~04~20270104::DOUBLE~20270405::DOUBLE",
-                "Day~04~'2027-01-04 late'~'2027-04-05 late'",
-                "day~04~'04.01.2027 late'~'05.04.2027 late'",
-                "month~01~202701~202702",
-                "month~01~'2027-01-04 late'~'2027-02-01 late'",
-                "day~02~'2027-01-02 late'~'2027-01-05 late'",
-                "depot~12~12~201912"
-            })
-    void aDayOrAMonthAgreesWithThatPartOfADate(String name, String key, String same, String other) throws Exception {
-        mustAgree(name, key, same, other);
-    }
-
-    @Test
-    void aWholeDateIsRefusedWhereItsFoldersDayIsMeant() throws Exception {
-        input.copy("SELECT 1 AS id, 20270104 AS day", "day=04/a.parquet");
-        for (String condition : List.of(
-                "day = 20270104",
-                "day > 0 AND id = 1",
-                "day % 100 = 4",
-                "id IN (SELECT id FROM (SELECT id, day % 100 AS day FROM v) WHERE day <= 15)")) {
-            assertThat(input.scan(checked(condition))).hasSize(1);
-        }
-        for (String condition : List.of(
-                "day = 4",
-                "day::BIGINT IN (4, 5)",
-                "day BETWEEN 1 AND 15",
-                "day = '04'",
-                "id IN (SELECT id FROM (SELECT id, day AS d FROM v) WHERE d = 4)")) {
-            Source source = checked(condition);
-            assertFails(DATA, () -> input.scan(source), "its folder gives");
-        }
-        input.copy("SELECT 2 AS id", "day=05/a.parquet");
-        Source mixed = checked("true");
-        assertFails(DATA, () -> input.scan(mixed), "day=04/a.parquet", "its folder gives");
-        input.copy("SELECT 1 AS id, 4 AS day", "day=04/a.parquet");
-        assertThat(input.scan(checked("day >= 4"))).hasSize(2);
-    }
-
-    private Source checked(String condition) {
-        try (Catalog catalog = Catalog.shared(input.site, input.root.toString(), "")) {
-            Pipeline pipeline = Binder.bind(
-                    "a.sql",
-                    "CREATE VIEW v AS FROM read_parquet('*/a.parquet'); CREATE TABLE t AS FROM v WHERE " + condition,
-                    new BindSettings(new TreeMap<>(), Instant.EPOCH, "UTC"),
-                    catalog::pin);
-            InputFiles files = new InputFiles(input.root.toString(), input.site, new TreeMap<>());
-            return catalog.check(pipeline, pipeline.sources(), files, _ -> true)
-                    .sources()
-                    .getFirst();
-        }
-    }
-
-    private void mustAgree(String name, String key, String same, String other) throws Exception {
-        String folder = name + "=" + key;
+    void aKeyMustEqualTheStoredColumnOfItsName(String key, String same, String other) throws Exception {
+        String folder = "k=" + key;
         for (String format : List.of(".csv", ".parquet")) {
-            input.copy("FROM (VALUES (" + same + ", 5), (NULL, 6)) t(" + name + ", kg)", folder + "/a" + format);
+            input.copy("FROM (VALUES (" + same + ", 5), (" + same + ", 6)) t(k, kg)", folder + "/a" + format);
             assertThat(input.scan(input.pin("*/a" + format))).hasSize(2);
-            input.copy("SELECT " + other + " AS " + name + ", 5 AS kg", folder + "/a" + format);
+            input.copy("SELECT " + other + " AS k, 5 AS kg", folder + "/a" + format);
             Source source = input.pin("*/a" + format);
             assertFails(DATA, () -> input.scan(source), folder + "/a" + format, "hive_partitioning = false");
             assertThat(input.scan(source, "kg")).containsExactly("5");
             assertThat(input.scan(input.pin("*/a" + format, "hive_partitioning", "false")))
                     .hasSize(1);
-        }
-    }
-
-    @Test
-    void aTextKeyKeepsItsSignAndPointButMayBeAPartOfADate() throws Exception {
-        for (String row : List.of(
-                "-5 5 no", "1.5 15 no", "7 007 yes", "04 20270104 yes", "04 04.01.2027 yes", "04 05.01.2027 no")) {
-            String[] parts = row.split(" ", -1);
-            assertThat(KeyedColumn.of("day", Type.VARCHAR, parts[0], true)
-                            .orElseThrow()
-                            .agreesWith(Vectors.strings(List.of(parts[1])), 1))
-                    .as(row)
-                    .isEqualTo(parts[2].equals("yes"));
         }
     }
 

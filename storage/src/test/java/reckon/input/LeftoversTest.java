@@ -5,6 +5,7 @@ import static reckon.plan.ReckonException.Kind.DATA;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -97,10 +98,18 @@ class LeftoversTest extends InputFixture {
         put("t/y=1/m=2/000000_0", "x");
         put("t/y=1/m=3_$folder$", "");
         put("t/y=1/m", "");
-        if (inBucket) {
-            put("t/y=1", "");
-        }
+
         assertThat(list("t/**")).containsExactly("t/y=1/m", "t/y=1/m=2/000000_0");
+
+        // Neither a folder nor MinIO can hold an object with a folder's name, as S3 can.
+        Listing listing = new Listing(
+                new FolderStore(input.root), Glob.allOf(Input.spec("t")).getFirst(), "");
+        Map.of("t", 0, "t/y=1", 0, "t/y=1/a.parquet", 9)
+                .forEach((path, bytes) -> listing.add(new Store.Entry(path, bytes, 0, "")));
+        assertThat(listing.checked(_ -> {}, 1, foreign -> {
+                    throw foreign.on("");
+                }))
+                .containsOnlyKeys("t/y=1/a.parquet");
     }
 
     private void put(String path, String text) throws IOException {

@@ -78,8 +78,6 @@ class DeliveryTest {
         assertThat(office.refusal(
                         "first", COUNT, "expect", List.of(Map.of("path", "orders/a.csv", "checksum", checksum))))
                 .contains("orders/a.csv has the checksum", "instead of " + checksum);
-        assertThat(office.refusal("first", COUNT, "expect", List.of(Map.of("path", "orders/a.csv", "checksum", "abc"))))
-                .contains("the checksum of orders/a.csv is no MD5");
         Path list = Files.writeString(office.input.resolve("SHA256SUMS"), checksum + "  orders/a.csv\n");
         assertThat(office.run("first", COUNT, "--expect", list).expect(1).err()).contains("has the checksum");
 

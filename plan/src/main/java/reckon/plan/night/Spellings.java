@@ -1,10 +1,12 @@
 package reckon.plan.night;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 
 /**
@@ -15,10 +17,12 @@ import reckon.plan.ReckonException;
  * @param usual by text, with a point, where it stands
  * @param odd likewise
  * @param whole false if there were too many to keep
+ * @param columns those that a statement which runs whole reads, each of which is judged by itself
  */
-public record Spellings(SortedMap<String, String> usual, SortedMap<String, String> odd, boolean whole) {
+public record Spellings(
+        SortedMap<String, String> usual, SortedMap<String, String> odd, boolean whole, List<ColumnSpellings> columns) {
     public static final int MOST = 1_000;
-    public static final Spellings NONE = new Spellings(new TreeMap<>(), new TreeMap<>(), true);
+    public static final Spellings NONE = new Spellings(new TreeMap<>(), new TreeMap<>(), true, List.of());
 
     /** @param most how many of each kind to keep */
     public static Spellings of(List<Spellings> parts, int most) {
@@ -36,12 +40,21 @@ public record Spellings(SortedMap<String, String> usual, SortedMap<String, Strin
                 whole = false;
             }
         }
-        return new Spellings(usual, odd, whole);
+        return new Spellings(usual, odd, whole, columnsOf(parts));
+    }
+
+    private static List<ColumnSpellings> columnsOf(List<Spellings> parts) {
+        Map<List<String>, ColumnSpellings> merged = new LinkedHashMap<>();
+        parts.stream()
+                .flatMap(part -> part.columns.stream())
+                .forEach(each -> merged.merge(List.of(each.paths(), each.column()), each, ColumnSpellings::and));
+        return List.copyOf(merged.values());
     }
 
     /** @param file that all of them are in */
     public Spellings in(String file) {
-        Spellings named = new Spellings(new TreeMap<>(usual), new TreeMap<>(odd), whole);
+        Spellings named = new Spellings(
+                new TreeMap<>(usual), new TreeMap<>(odd), whole, Lists.map(columns, column -> column.in(file)));
         named.usual.replaceAll((_, place) -> place + " of " + file);
         named.odd.replaceAll((_, place) -> place + " of " + file);
         return named;
@@ -49,6 +62,7 @@ public record Spellings(SortedMap<String, String> usual, SortedMap<String, Strin
 
     /** Fails if a number in an odd spelling has, or may have, another. */
     public static void requireOneEach(List<Spellings> parts) {
+        columnsOf(parts).forEach(ColumnSpellings::requireOneEach);
         if (parts.stream().allMatch(part -> part.odd.isEmpty())) {
             return;
         }

@@ -13,6 +13,7 @@ import reckon.plan.Type;
  * @param neverNull whether an empty field is an empty text, as force_not_null asks
  * @param watched if its values are to be held against the sample's, the fractions among those; see {@link Unsampled}
  * @param onlyGrouped whether watched values are matched only with each other, so that scans see every spelling that counts
+ * @param speltOnceIn the paths of its source, if no number may have two spellings there
  */
 public record CsvColumn(
         String name,
@@ -21,12 +22,21 @@ public record CsvColumn(
         boolean neverNull,
         Spelling spelling,
         @Nullable List<String> watched,
-        @Nullable Boolean onlyGrouped) {
+        @Nullable Boolean onlyGrouped,
+        @Nullable String speltOnceIn) {
     CsvColumn(String name, @Nullable Type type, boolean declared, boolean neverNull, Spelling spelling) {
-        this(name, type, declared, neverNull, spelling, null, null);
+        this(name, type, declared, neverNull, spelling, null, null, null);
     }
 
     CsvColumn with(@Nullable Type otherType, Spelling otherSpelling) {
         return new CsvColumn(name, otherType, declared, neverNull, otherSpelling);
+    }
+
+    boolean isDetectedNumber() {
+        return !declared && type != null && (type.isExact() || type.isFloatingPoint());
+    }
+
+    CsvColumn speltOnceIn(String paths) {
+        return new CsvColumn(name, type, declared, neverNull, spelling, watched, onlyGrouped, paths);
     }
 }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.input.FileRows;
@@ -39,6 +40,7 @@ final class CsvRows implements FileRows {
     private final SortedMap<Integer, ColumnReader> checked = new TreeMap<>();
 
     private final Map<Integer, Unsampled> watched = new TreeMap<>();
+    private final Map<Integer, NumberSpellings> speltOnce = new TreeMap<>();
 
     /** Those that were read, or checked, in this window. */
     private final BitSet converted = new BitSet();
@@ -80,6 +82,9 @@ final class CsvRows implements FileRows {
             Type type = column.type();
             if (column.watched() != null) {
                 watched.put(position, new Unsampled(column, position, column.watched()));
+            }
+            if (column.speltOnceIn() != null) {
+                speltOnce.put(position, new NumberSpellings(column, position, column.speltOnceIn()));
             }
             // A line of totals has its label in the first column.
             if (type != null
@@ -174,6 +179,7 @@ final class CsvRows implements FileRows {
     public Vector read(int column, int[] rows, int count) {
         int position = wanted.get(column).position();
         converted.set(position);
+        Optional.ofNullable(speltOnce.get(position)).ifPresent(numbers -> numbers.note(records, rows, count));
         Optional.ofNullable(watched.get(position))
                 .flatMap(values -> values.among(records, rows, count))
                 .ifPresent(this::fail);
@@ -204,7 +210,12 @@ final class CsvRows implements FileRows {
 
     @Override
     public Spellings spellings() {
-        return Spellings.of(watched.values().stream().map(Unsampled::spellings).toList(), Spellings.MOST);
+        return Spellings.of(
+                Stream.concat(
+                                watched.values().stream().map(Unsampled::spellings),
+                                speltOnce.values().stream().map(NumberSpellings::spellings))
+                        .toList(),
+                Spellings.MOST);
     }
 
     private void convertRest(int[] rows, int count, ColumnReader.Misfits misfits) {

@@ -228,7 +228,21 @@ public final class CsvSource {
                                 column.neverNull(),
                                 column.spelling(),
                                 watched.get(Layout.keyOf(column.name())),
-                                onlyGrouped.contains(Layout.keyOf(column.name()))))));
+                                onlyGrouped.contains(Layout.keyOf(column.name())),
+                                column.speltOnceIn()))));
+    }
+
+    /** Has scans note the spellings in those of the columns that were detected as numbers. */
+    public static Layout withOneSpellingEach(Layout settled, Set<String> keys, String paths) {
+        CsvDialect dialect = Objects.requireNonNull(settled.csv());
+        return new Layout(
+                settled.fields(),
+                settled.options(),
+                dialect.with(Lists.map(
+                        dialect.columns(),
+                        column -> column.isDetectedNumber() && keys.contains(Layout.keyOf(column.name()))
+                                ? column.speltOnceIn(paths)
+                                : column)));
     }
 
     /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */

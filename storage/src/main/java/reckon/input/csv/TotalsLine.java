@@ -61,7 +61,7 @@ public final class TotalsLine {
         amounts = later.length == 0 && label > 0 && isNumber(0) ? new int[] {0} : later;
     }
 
-    public static boolean isLabel(String text) {
+    static boolean isLabel(String text) {
         return LABEL.matcher(text).matches();
     }
 

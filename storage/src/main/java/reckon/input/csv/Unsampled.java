@@ -71,7 +71,7 @@ public final class Unsampled {
     }
 
     Spellings spellings() {
-        return new Spellings(usual, odd, whole);
+        return new Spellings(usual, odd, whole, List.of());
     }
 
     /** Whether the sample, or a value that no scan sees, may spell it otherwise. If not, its spelling is noted, since another scan may meet another. */
