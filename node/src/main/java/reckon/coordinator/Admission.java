@@ -78,6 +78,10 @@ final class Admission {
         }
     }
 
+    Holds holds() {
+        return new Holds(services, publisher, scheduler);
+    }
+
     /** The submissions that have not reached the ledger, oldest first. */
     List<Ticket> underWay() {
         return List.copyOf(tickets);
@@ -114,11 +118,13 @@ final class Admission {
         String key = ticket.submission.key();
         tickets.add(ticket);
         try {
-            Prepared prepared = sparingItsRun(ticket, () -> {
-                ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
-                LastSeen.require(ticket.submission.request(), services.majority());
-                return prepareBesideCheck(ticket);
-            });
+            Prepared prepared = sparingItsRun(
+                    ticket,
+                    () -> holds().outlast(ticket, () -> {
+                        ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
+                        LastSeen.require(ticket.submission.request(), services.majority());
+                        return prepareBesideCheck(ticket);
+                    }));
             Command.Admit admit = prepared.admit();
             Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket))
                     .or(() -> committedRun(key).map(_ -> record(admit, ticket)))

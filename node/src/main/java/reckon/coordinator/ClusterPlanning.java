@@ -149,6 +149,7 @@ final class ClusterPlanning {
                                 .findFirst()
                                 .map(out -> "; %s is kept out, since %s"
                                         .formatted(out.worker().id(), out.cause()))
-                                .orElse(""));
+                                .orElse(""),
+                new Holds.Absence());
     }
 }

@@ -166,6 +166,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private final class FromWorkers implements Receiver {
+        private final SecondOpinion secondOpinion = new SecondOpinion();
         private final Set<String> firstWorkers = new HashSet<>();
 
         /** Workers probe every coordinator, so those that may lead later rehearse too. */
@@ -189,7 +190,8 @@ public final class CoordinatorNode implements AutoCloseable {
         @Override
         public boolean takes(Role sender, Object message) {
             return sender == Role.COORDINATOR
-                    || !(message instanceof Message.Stranded || message instanceof GateMessage.Welcome);
+                    || !(message instanceof Message.Stranded
+                            || (message instanceof GateMessage && !(message instanceof GateMessage.KeptOut)));
         }
 
         @Override
@@ -205,6 +207,10 @@ public final class CoordinatorNode implements AutoCloseable {
                 leadership.ifPresent(leader -> leader.scheduler().onMessage(report));
             } else if (message instanceof GateMessage.KeptOut report) {
                 leadership.ifPresent(leader -> leader.scheduler().keptOut().heard(report));
+            } else if (message instanceof GateMessage.TryWarehouse(String leader)) {
+                secondOpinion.give(started.join(), leader);
+            } else if (message instanceof GateMessage.WarehouseWorks) {
+                leadership.ifPresent(leader -> leader.publisher().worksElsewhere());
             } else {
                 sites.onMessage((SiteMessage) message);
             }

@@ -98,7 +98,7 @@ final class Decisions implements AutoCloseable {
         Thread.ofPlatform().name("commit").daemon().start(() -> {
             try {
                 long startMillis = System.currentTimeMillis();
-                List<TaskReport.OutputFile> files = patiently(() -> filesOf(active, reports));
+                List<TaskReport.OutputFile> files = patiently(active, () -> filesOf(active, reports));
                 var looking = Parallel.start("confirm", () -> publisher.confirm(runId, files));
                 Command.Publish publish = publication(active, reports, files, work);
                 // The record of the input may have taken long, and then the files are looked for again.
@@ -178,17 +178,23 @@ final class Decisions implements AutoCloseable {
                 drawn,
                 files,
                 summary,
-                patiently(() -> versions.apply(active.plan().request()).keep(active, reports, early)));
+                patiently(active, () -> versions.apply(active.plan().request()).keep(active, reports, early)));
     }
 
     /** All the work is done, so it is worth waiting for a store or a machine that is away. */
-    private <T extends @Nullable Object> T patiently(Supplier<T> work) {
+    private <T extends @Nullable Object> T patiently(ActiveRun active, Supplier<T> work) {
         long giveUp = System.nanoTime() + LONGEST_OUTAGE.toNanos();
         for (int tries = 1; ; tries++) {
             try {
                 return publisher.writing(work);
             } catch (ReckonException e) {
-                if (!e.kind().isTransient() || closed || System.nanoTime() - giveUp > 0) {
+                boolean isStoresFault = e.kind() == ReckonException.Kind.THROTTLED
+                        || publisher.problem().isPresent();
+                if (!e.kind().isTransient()
+                        || closed
+                        || majority.read(view -> view.execution(active.run().id()))
+                                .isEmpty()
+                        || (!isStoresFault && System.nanoTime() - giveUp > 0)) {
                     throw e;
                 }
                 if (tries == 1) {

@@ -1,47 +1,54 @@
 package reckon.coordinator;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
- * When a leader whose warehouse fails should hand over. A client's read of a whole run would start anew under each leader
- * while none can write, so the reads that began in time may be let end first. Later ones cannot put it off. Safe for any thread.
+ * When a leader whose warehouse fails should hand over: once that has lasted, and another coordinator has been able to use
+ * it for a third of that time. At the end of an outage that all share, another may well be the first to notice. Safe for
+ * any thread.
  */
 final class HandOverClock {
     private final Duration patience;
     private final LongSupplier clockNanos;
-    private final List<Long> readsSinceNanos = new ArrayList<>();
+    private long workedHereNanos;
     private long dueNanos;
+    private OptionalLong worksElsewhereSinceNanos = OptionalLong.empty();
 
     HandOverClock(Duration patience, LongSupplier clockNanos) {
         this.patience = patience;
         this.clockNanos = clockNanos;
-        dueNanos = clockNanos.getAsLong() + patience.toNanos();
+        worksHere();
     }
 
-    synchronized void reset() {
-        dueNanos = clockNanos.getAsLong() + patience.toNanos();
+    synchronized void worksHere() {
+        workedHereNanos = clockNanos.getAsLong();
+        restart();
     }
 
-    /** @param mayWait whether no other coordinator is likely to do better, and no run can fail meanwhile */
-    synchronized boolean isDue(boolean mayWait) {
-        return clockNanos.getAsLong() - dueNanos > 0
-                && (!mayWait || readsSinceNanos.stream().allMatch(since -> since - dueNanos > 0));
-    }
-
-    void reading(Runnable read) {
-        Long since = clockNanos.getAsLong();
-        synchronized (this) {
-            readsSinceNanos.add(since);
+    synchronized void worksElsewhere() {
+        if (worksElsewhereSinceNanos.isEmpty()) {
+            worksElsewhereSinceNanos = OptionalLong.of(clockNanos.getAsLong());
         }
-        try {
-            read.run();
-        } finally {
-            synchronized (this) {
-                readsSinceNanos.remove(since);
-            }
+    }
+
+    synchronized Duration sinceItWorkedHere() {
+        return Duration.ofNanos(clockNanos.getAsLong() - workedHereNanos);
+    }
+
+    /** After a true answer the time starts again, in case the handover fails. */
+    synchronized boolean takeIfDue() {
+        long now = clockNanos.getAsLong();
+        boolean isDue = now - dueNanos >= 0 && now - worksElsewhereSinceNanos.orElse(now) >= patience.toNanos() / 3;
+        if (isDue) {
+            restart();
         }
+        return isDue;
+    }
+
+    private void restart() {
+        dueNanos = clockNanos.getAsLong() + patience.toNanos();
+        worksElsewhereSinceNanos = OptionalLong.empty();
     }
 }

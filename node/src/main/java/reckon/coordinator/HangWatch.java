@@ -21,7 +21,7 @@ final class HangWatch implements AutoCloseable {
     private final Duration limit;
     private final Runnable trivialCall;
     private final Runnable onHang;
-    private @Nullable Future<?> probe;
+    private volatile @Nullable Future<?> probe;
     private long probeNanos;
 
     /** @param onHang called within about the limit of a hang's start, and again and again while it lasts */
@@ -42,6 +42,12 @@ final class HangWatch implements AutoCloseable {
         } finally {
             busySinceNanos.remove(Thread.currentThread());
         }
+    }
+
+    /** Whether a trivial call has yet to return. */
+    boolean isInDoubt() {
+        Future<?> last = probe;
+        return last != null && !last.isDone();
     }
 
     private void look() {

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,7 +49,8 @@ final class PinnedInput {
     void requireHoldersAmong(Set<String> machines) {
         for (Source.PinnedFile file : files) {
             if (!file.holders().isEmpty() && Collections.disjoint(file.holders(), machines)) {
-                throw new ReckonException(ReckonException.Kind.DATA, file.withoutHolder());
+                throw new ReckonException(
+                        ReckonException.Kind.DATA, file.withoutHolder(), new NoSuchFileException(file.path()));
             }
         }
     }

@@ -1,5 +1,6 @@
 package reckon.coordinator;
 
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -113,7 +114,8 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             throw new ReckonException(
                     ReckonException.Kind.DATA,
                     "expected " + request.expectFiles() + " input files, but found " + files + " under "
-                            + request.input());
+                            + request.input(),
+                    files < request.expectFiles() ? new NoSuchFileException(request.input()) : null);
         }
         if (request.inputOnWorkers() && request.expectFiles() == null) {
             for (Source source : sources) {

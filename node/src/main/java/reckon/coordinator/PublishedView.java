@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,7 +36,7 @@ public final class PublishedView {
     private static final String FIRST_FILE = "part-00000.parquet";
 
     /** For the process, since its memory is what they take, and a read outlasts its term. */
-    private static final SharedReads WHOLE_READS = new SharedReads(4);
+    private static final SharedReads WHOLE_READS = new SharedReads(4, Duration.ofSeconds(45));
 
     private final PublishedRuns runs;
     private final Warehouse warehouse;
@@ -117,7 +118,8 @@ public final class PublishedView {
         if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT) {
             WHOLE_READS.perform(
                     run.id(),
-                    () -> PublishedFile.confirm(services.warehouseAddress(), filesIn(services.warehouse(), run)));
+                    headway -> PublishedFile.confirm(
+                            services.warehouseAddress(), filesIn(services.warehouse(), run), headway));
         }
     }
 

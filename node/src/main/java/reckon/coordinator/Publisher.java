@@ -14,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class Publisher implements AutoCloseable {
     /** Another coordinator may reach a warehouse that this one cannot. */
     private static final Duration HAND_OVER_AFTER = Duration.ofSeconds(15);
 
+    /** By then a coordinator that does better has taken over. */
+    private static final Duration LONGEST_HOLD = HAND_OVER_AFTER.plus(Majority.TIMEOUT);
+
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
@@ -59,6 +64,7 @@ final class Publisher implements AutoCloseable {
 
     private static final String NO_ANSWER = "the warehouse does not answer";
 
+    private final Services services;
     private final Majority majority;
     private final Warehouse warehouse;
     private final Changes changes;
@@ -77,6 +83,7 @@ final class Publisher implements AutoCloseable {
     private volatile @Nullable String trouble;
     private volatile boolean hasWorked;
     private volatile boolean hasComeRound;
+
     private long nextLookNanos = System.nanoTime();
 
     Publisher(Services services, long term) {
@@ -86,11 +93,12 @@ final class Publisher implements AutoCloseable {
         this.term = term;
         firstLookEndsNanos =
                 System.nanoTime() + (majority.isKnownCurrent() ? LONGEST_FIRST_LOOK : LONGEST_COLD_LOOK).toNanos();
+        this.services = services;
         hasComeRound = majority.hasJustHandedOver();
         missingRuns = new MissingRuns();
         custody = new Custody(services, missingRuns, term);
         housekeeping = new Housekeeping(services, custody);
-        hangs = new HangWatch(HAND_OVER_AFTER, custody::tryWrite, this::onHang);
+        hangs = new HangWatch(HAND_OVER_AFTER, this::probe, this::onHang);
     }
 
     void start() {
@@ -156,37 +164,47 @@ final class Publisher implements AutoCloseable {
                 () -> !custody.owesRecordOf(cancelled) || problem().isPresent() || isClosed());
     }
 
-    /** As {@link #requireInStep()}, but what lies in the key's own place is named first. */
+    /** As {@link #requireInStep()}, but it waits as {@link #checkPlaceOf} does, and what lies in that place is named first. */
     void requireInStep(String key) {
-        if (custody.standing().orElse(null) instanceof Custody.Standing.Behind) {
+        if (custody.standing().isEmpty() || custody.standing().orElse(null) instanceof Custody.Standing.Behind) {
             checkPlaceOf(key);
         }
         requireInStep();
     }
 
-    /** Blocks. It also looks whether the warehouse is still this ledger's, and takes writes. */
+    /**
+     * Blocks. It also looks whether the warehouse is still this ledger's, and takes writes. If it fails, the
+     * submission waits for a leader that may do better.
+     */
     void checkPlaceOf(String key) {
+        long giveUp = System.nanoTime()
+                + LONGEST_HOLD.minus(handOver.sinceItWorkedHere()).toNanos();
         withinTerm(() -> {
-            boolean isInStep = custody.verifyWithPlaces();
-            if (!(custody.standing().orElse(null) instanceof Custody.Standing.Unseen)) {
-                warehouse.checkPlaceOf(key);
-            }
-            if (!isInStep) {
+            if (!untilHandedOver(
+                    giveUp, e -> e.kind().isTransient() || StoreRefusal.caused(e), () -> lookAtPlaceOf(key))) {
                 requireInStep();
             }
-            awaitWritable();
+            var _ = untilHandedOver(giveUp, e -> e.kind() != ReckonException.Kind.DISK_FULL, () -> {
+                custody.requireWritable();
+                return true;
+            });
         });
     }
 
-    /** A submission waits for the next leader, which may do better, unless the others have had their turn. */
-    private void awaitWritable() {
-        long giveUp = System.nanoTime() + HAND_OVER_AFTER.plus(Majority.TIMEOUT).toNanos();
+    private boolean lookAtPlaceOf(String key) {
+        boolean isInStep = custody.verifyWithPlaces();
+        if (!(custody.standing().orElse(null) instanceof Custody.Standing.Unseen)) {
+            warehouse.checkPlaceOf(key);
+        }
+        return isInStep;
+    }
+
+    private boolean untilHandedOver(long giveUpNanos, Predicate<ReckonException> mayPass, BooleanSupplier check) {
         while (true) {
             try {
-                custody.requireWritable();
-                return;
+                return check.getAsBoolean();
             } catch (ReckonException e) {
-                if (e.kind() == ReckonException.Kind.DISK_FULL || hasComeRound || System.nanoTime() - giveUp > 0) {
+                if (!mayPass.test(e) || System.nanoTime() - giveUpNanos > 0) {
                     throw e;
                 }
             }
@@ -266,7 +284,7 @@ final class Publisher implements AutoCloseable {
                 });
             } catch (ReckonException e) {
                 if (e.kind() == ReckonException.Kind.DATA
-                        && (!StoreRefusal.caused(e) || System.nanoTime() - giveUp > 0)) {
+                        && (!StoreRefusal.caused(e) || (System.nanoTime() - giveUp > 0 && takesWrites()))) {
                     throw e;
                 }
                 onFailure(e);
@@ -354,7 +372,7 @@ final class Publisher implements AutoCloseable {
     /** Blocks for as long as a read of the warehouse takes, but not past the end of this term. */
     <T> T reading(Supplier<T> read) {
         AtomicReference<T> result = new AtomicReference<>();
-        withinTerm(LONGEST_READ, () -> handOver.reading(() -> result.set(read.get())));
+        withinTerm(LONGEST_READ, () -> result.set(read.get()));
         return Objects.requireNonNull(result.get());
     }
 
@@ -370,7 +388,9 @@ final class Publisher implements AutoCloseable {
         var _ = check.whenComplete((_, _) -> changes.signal());
         var _ = changes.await(limit, () -> check.isDone() || isClosed());
         if (!check.isDone()) {
-            throw isClosed() ? majority.notLeader() : new ReckonException(ReckonException.Kind.TRANSIENT, NO_ANSWER);
+            throw isClosed()
+                    ? majority.notLeader()
+                    : new ReckonException(ReckonException.Kind.TRANSIENT, NO_ANSWER, new Holds.Absence());
         }
         if (check.isCompletedExceptionally()) {
             throw check.exceptionNow() instanceof RuntimeException cause
@@ -461,9 +481,12 @@ final class Publisher implements AutoCloseable {
             if (isInStep()) {
                 custody.requireWritable();
             }
-            trouble = null;
-            hasComeRound = false;
-            handOver.reset();
+            // Reads can go on while writes hang.
+            if (!hangs.isInDoubt()) {
+                trouble = null;
+                hasComeRound = false;
+                handOver.worksHere();
+            }
         }
     }
 
@@ -528,16 +551,45 @@ final class Publisher implements AutoCloseable {
         }
         trouble = "the warehouse fails: " + failure.getMessage();
         changes.signal();
-        if (handOver.isDue(hasComeRound && majority.read(LedgerView::undecided).isEmpty())) {
-            handOver.reset();
-            majority.handOverForItsWarehouse();
-        }
+        handOverIfThatHelps();
+    }
+
+    private void probe() {
+        SecondOpinion.ask(services);
+        custody.tryWrite();
     }
 
     private void onHang() {
-        LOG.warn("The warehouse does not answer, so the leadership is handed over");
+        LOG.warn("The warehouse does not answer");
         trouble = NO_ANSWER;
         changes.signal();
-        var _ = majority.ledger().handOver();
+        handOverIfThatHelps();
+    }
+
+    private void handOverIfThatHelps() {
+        if (handOver.takeIfDue() && !(hasComeRound && isNoWorseThanOthers())) {
+            LOG.warn("Another coordinator can use the warehouse, so the leadership is handed over");
+            majority.handOverForItsWarehouse();
+        } else {
+            SecondOpinion.ask(services);
+        }
+    }
+
+    /** As when something lies in one run's way, on which the others' trivial tries throw no light. */
+    private boolean isNoWorseThanOthers() {
+        if (hangs.isInDoubt()) {
+            return false;
+        }
+        try {
+            custody.tryWrite();
+            return true;
+        } catch (ReckonException e) {
+            return false;
+        }
+    }
+
+    /** Another coordinator has just used the warehouse. */
+    void worksElsewhere() {
+        handOver.worksElsewhere();
     }
 }

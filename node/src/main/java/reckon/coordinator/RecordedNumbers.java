@@ -52,8 +52,10 @@ record RecordedNumbers(SortedMap<String, Long> ends, Set<String> entered) {
         SortedMap<String, Long> shown = new TreeMap<>(series);
         runs.stream()
                 .filter(run -> run.state() == Run.State.COMMITTED)
-                .forEach(run ->
-                        run.result().drawn().forEach((name, drawn) -> shown.merge(name, drawn.first() - 1, Math::min)));
+                .forEach(run -> run.result()
+                        .drawn()
+                        .forEach((name, drawn) -> shown.computeIfPresent(
+                                name, (_, end) -> drawn.created() ? null : Math.min(end, drawn.first() - 1))));
         shown.keySet().retainAll(ends.keySet());
         return shown;
     }

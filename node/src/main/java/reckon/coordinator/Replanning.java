@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
@@ -13,6 +14,7 @@ import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
+import reckon.schedule.Standstill;
 
 /**
  * Plans a queued run again when its turn has come, and {@code published/} no longer shows what its plan has seen. Also
@@ -27,11 +29,13 @@ final class Replanning implements Chores.Chore {
     /** A leader that its warehouse refuses has handed over long before. */
     private static final int MOST_REFUSED_TRIES = 45;
 
+    private record Tries(AtomicInteger failed, Standstill since) {}
+
     private final Majority majority;
     private final Admission admission;
     private final CommittedPlans committed;
     private final long term;
-    private final Map<String, Integer> failures = new ConcurrentHashMap<>();
+    private final Map<String, Tries> failures = new ConcurrentHashMap<>();
 
     Replanning(Majority majority, Admission admission, CommittedPlans committed, long term) {
         this.committed = committed;
@@ -65,16 +69,25 @@ final class Replanning implements Chores.Chore {
         if (execution == null) {
             return;
         }
-        boolean readsWorkersDisks = false;
+        PipelineRequest request = null;
         try {
-            PipelineRequest request =
-                    Unplanned.is(run) ? Unplanned.decode(execution.plan()) : AdmittedPlan.requestOf(execution.plan());
-            readsWorkersDisks = request.inputOnWorkers();
+            request = Unplanned.is(run) ? Unplanned.decode(execution.plan()) : AdmittedPlan.requestOf(execution.plan());
+
             majority.require(new Command.Replan(run.id(), term, planOf(run, execution, request)));
         } catch (NotLeaderException e) {
             throw e;
         } catch (RuntimeException e) {
-            if (failures.merge(run.id(), 1, Integer::sum) < triesAfter(e, readsWorkersDisks)) {
+            Tries tries = failures.computeIfAbsent(
+                    run.id(),
+                    _ -> new Tries(
+                            new AtomicInteger(),
+                            new Standstill(run.deadlineMillis() != 0, System.currentTimeMillis())));
+            boolean isHeld = request != null
+                    && !run.state().isCommitted()
+                    && admission.holds().isHeldAtItsTurn(request, e);
+            if (isHeld
+                    ? !tries.since().isTooLong(System.currentTimeMillis())
+                    : tries.failed().incrementAndGet() < triesAfter(e, request != null && request.inputOnWorkers())) {
                 throw e;
             }
             String error = e instanceof ReckonException known ? known.getMessage() : e.toString();

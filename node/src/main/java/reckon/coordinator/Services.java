@@ -25,7 +25,7 @@ record Services(
         coordinators().forEach(coordinator -> transport.send(coordinator, new Message.Stranded(worker)));
     }
 
-    private List<String> coordinators() {
+    List<String> coordinators() {
         return majority.ledger().members().stream()
                 .map(member ->
                         Ports.forWorkers(CoordinatorConfig.addressOf(member)).toString())

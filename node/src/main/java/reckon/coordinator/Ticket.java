@@ -17,6 +17,7 @@ final class Ticket {
     final Submission submission;
     final Laps laps = new Laps();
     private volatile boolean cancelled;
+    private volatile String hold = "";
     private volatile String waitingFor = "its plan, which needs workers and its input";
 
     Ticket(String id, Submission submission) {
@@ -26,6 +27,12 @@ final class Ticket {
 
     void waitFor(String what) {
         waitingFor = what;
+    }
+
+    /** As {@link #waitFor}, and a deadline that passes names it too. */
+    void holdFor(String what) {
+        waitFor(what);
+        hold = ". It waited for " + what;
     }
 
     String waitingFor() {
@@ -50,7 +57,7 @@ final class Ticket {
         return submission.deadlineMillis() != 0
                         && now.isAfter(deadline)
                         && now.isAfter(submission.time().plus(LEAST_TIME_TO_PLAN))
-                ? Optional.of("The deadline " + deadline + " passed while the run was planned")
+                ? Optional.of("The deadline " + deadline + " passed while the run was planned" + hold)
                 : Optional.empty();
     }
 

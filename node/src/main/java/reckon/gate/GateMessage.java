@@ -6,7 +6,7 @@ import reckon.plan.WarehouseMark;
 import reckon.protocol.Message;
 import reckon.protocol.WorkerInfo;
 
-/** Either may be lost. A worker without a session goes on probing, and each probe brings both again. */
+/** Any may be lost. A worker without a session goes on probing, and each probe brings its own again. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface GateMessage {
     /**
@@ -17,4 +17,10 @@ public sealed interface GateMessage {
     record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite) implements GateMessage {}
 
     record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}
+
+    /** From a leader whose warehouse fails, to the other coordinators. It asks again and again. */
+    record TryWarehouse(String leader) implements GateMessage {}
+
+    /** The answer of a coordinator that can read and write it. The others say nothing. */
+    record WarehouseWorks(String coordinator) implements GateMessage {}
 }

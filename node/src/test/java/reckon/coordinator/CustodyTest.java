@@ -152,6 +152,20 @@ class CustodyTest {
     }
 
     @Test
+    void newSeriesIsNotShownUntilItsRunIsCalledPublished() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            assertThat(keeper.problem()).isEmpty();
+            Publication run = keeper.commit("monday");
+            keeper.custody.enter(run);
+            assertThat(keeper.custody.publish(run)).isPresent();
+            assertThat(keeper.custody
+                            .recorded()
+                            .shown(keeper.majority.read(LedgerView::series), List.of(keeper.run("monday"))))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void clientOfAReadThatHangsIsSentToTheNextLeader() throws Exception {
         CompletableFuture<String> mount = new CompletableFuture<>();
         try (Keeper keeper = founding("ledger");

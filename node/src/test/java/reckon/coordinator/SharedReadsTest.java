@@ -2,6 +2,7 @@ package reckon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +14,11 @@ import org.junit.jupiter.api.Test;
 class SharedReadsTest {
     @Test
     void thoseWhoWaitShareOneReadThatBeginsAfterTheyHaveAsked() throws InterruptedException {
-        SharedReads reads = new SharedReads(2);
+        SharedReads reads = new SharedReads(2, Duration.ofMinutes(5));
         AtomicInteger begun = new AtomicInteger();
         CompletableFuture<Boolean> store = new CompletableFuture<>();
         Thread early = Thread.ofPlatform()
-                .start(() -> reads.perform("run", () -> {
+                .start(() -> reads.perform("run", _ -> {
                     begun.incrementAndGet();
                     store.join();
                 }));
@@ -27,14 +28,14 @@ class SharedReadsTest {
         List<Thread> clients = IntStream.range(0, 20)
                 .mapToObj(_ -> Thread.ofPlatform()
                         .uncaughtExceptionHandler((_, failure) -> told.add(failure))
-                        .start(() -> reads.perform("run", () -> {
+                        .start(() -> reads.perform("run", _ -> {
                             begun.incrementAndGet();
                             throw new IllegalStateException("damaged since");
                         })))
                 .toList();
         Keeper.await(() -> clients.stream().allMatch(client -> client.getState() == Thread.State.WAITING));
         assertThat(begun).hasValue(1);
-        reads.perform("another", () -> {});
+        reads.perform("another", _ -> {});
         store.complete(true);
         early.join();
         for (Thread client : clients) {

@@ -2,6 +2,7 @@ package reckon.input;
 
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -327,7 +328,8 @@ public final class Catalog implements AutoCloseable {
                 throw new ReckonException(
                         USAGE,
                         "No file matches '" + glob + "' under " + input + where
-                                + ". Names that start with . or _ are skipped unless the path spells them out.");
+                                + ". Names that start with . or _ are skipped unless the path spells them out.",
+                        new NoSuchFileException(input));
             }
         }
         return Copies.withoutLinked(files);

@@ -3,6 +3,7 @@ package reckon.input;
 import static reckon.plan.ReckonException.Kind.DATA;
 import static reckon.plan.ReckonException.Kind.USAGE;
 
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -221,7 +222,8 @@ public final class Delivery {
                     DATA,
                     "The input under " + files.root() + " is not as --expect lists it:\n  "
                             + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
-                            + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""));
+                            + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""),
+                    found.keySet().containsAll(expected.keySet()) ? null : new NoSuchFileException(files.root()));
         }
     }
 

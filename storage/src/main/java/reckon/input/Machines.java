@@ -3,6 +3,7 @@ package reckon.input;
 import static java.util.stream.Collectors.toSet;
 import static reckon.plan.ReckonException.Kind.TRANSIENT;
 
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,7 +91,10 @@ final class Machines {
                 .filter(path -> !found.contains(path) && globs.stream().anyMatch(glob -> glob.matches(path)))
                 .min(String::compareTo);
         if (lost.isPresent()) {
-            throw new ReckonException(TRANSIENT, "No machine with " + lost.get() + " answers any more.");
+            throw new ReckonException(
+                    TRANSIENT,
+                    "No machine with " + lost.get() + " answers any more.",
+                    new NoSuchFileException(lost.get()));
         }
     }
 
@@ -124,7 +128,8 @@ final class Machines {
                 ? new ReckonException(
                         TRANSIENT,
                         "No machine with " + request.pin().file().path() + " answers; it is on "
-                                + String.join(", ", holders) + ".")
+                                + String.join(", ", holders) + ".",
+                        new NoSuchFileException(request.pin().file().path()))
                 : failures.getFirst();
     }
 

@@ -50,7 +50,7 @@ final class PublishedChecks {
                                     || !(touched || allowance.getAndAdd(-entry.bytes()) >= entry.bytes())))) {
                 return true;
             }
-            if (!file.hasItsBytes(open)) {
+            if (!file.hasItsBytes(open, () -> {})) {
                 return false;
             }
         }

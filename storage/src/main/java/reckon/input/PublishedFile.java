@@ -38,6 +38,8 @@ public record PublishedFile(String key, String path, OutputFile written) {
                 .toList();
     }
 
+    private static final long STRIDE_BYTES = 8 << 20;
+
     /** What every failure of this kind ends with. */
     public static String waysOn(String key) {
         return "Restore it from a backup. If the run is gone for good, `reckon retire %s --forget` goes on without its rows."
@@ -46,12 +48,17 @@ public record PublishedFile(String key, String path, OutputFile written) {
 
     /** Fails, naming the file, unless each is there as it was published. It reads all of their bytes. */
     public static void confirm(String warehouse, List<PublishedFile> files) {
+        confirm(warehouse, files, () -> {});
+    }
+
+    /** @param headway called after every few megabytes, on any thread */
+    public static void confirm(String warehouse, List<PublishedFile> files, Runnable headway) {
         Store store = Store.at(warehouse, true);
         var _ = Parallel.map(files, store.parallelism(), file -> {
             Store.Entry entry = file.entryIn(store);
             file.require(() -> {
                 try (OpenFile open = store.open(entry)) {
-                    return file.hasItsBytes(open);
+                    return file.hasItsBytes(open, headway);
                 }
             });
             return entry;
@@ -72,7 +79,7 @@ public record PublishedFile(String key, String path, OutputFile written) {
                             written.rows(),
                             written.bytes(),
                             Tail.checksumOf(tailOf(open)),
-                            file.checksumOf(open),
+                            file.checksumOf(open, () -> {}),
                             entry.modifiedMillis());
                 }
             });
@@ -86,16 +93,20 @@ public record PublishedFile(String key, String path, OutputFile written) {
     }
 
     /** As far as its manifest has checksums. */
-    boolean hasItsBytes(OpenFile open) {
+    boolean hasItsBytes(OpenFile open, Runnable headway) {
+        headway.run();
         if (written.checksum() == null) {
             return written.tailChecksum() == null || written.tailChecksum() == Tail.checksumOf(tailOf(open));
         }
-        return checksumOf(open) == written.checksum();
+        return checksumOf(open, headway) == written.checksum();
     }
 
-    private int checksumOf(OpenFile open) {
+    private int checksumOf(OpenFile open, Runnable headway) {
         ReadHash hash = new ReadHash(open.size());
-        hash.complete(open, 0, open.size());
+        for (long at = 0; at < open.size(); at += STRIDE_BYTES) {
+            hash.complete(open, at, Math.min(open.size(), at + STRIDE_BYTES));
+            headway.run();
+        }
         return hash.result(path, FileRead.NO_STAMP).crc();
     }
 

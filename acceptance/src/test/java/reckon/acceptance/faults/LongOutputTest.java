@@ -5,19 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Endpoint;
 
-/** While writes hang the leadership goes round, and each leader reads a run from its start. */
+/** Each leader would read a run from its start, so the leadership must not go round while writes hang for all. */
 @Execution(ExecutionMode.CONCURRENT)
 class LongOutputTest {
     @Test
-    void aSlowReadOfARunOutlastsAHandOver() throws IOException {
+    void aSlowReadOfARunOutlastsAnOutageThatAllCoordinatorsShare() throws IOException {
         try (Trial trial = new Trial("long-output", new Setup(List.of(), "auto", false, Setup.Store.GATEWAYS, 0))) {
             trial.start(1);
             var _ = trial.submit(Job.of("night", Pipeline.RECEIPTS)).published();
@@ -30,20 +28,18 @@ class LongOutputTest {
                             .status()),
                     Thread::startVirtualThread);
             Wait.until(
-                    "another leads",
-                    () -> output.isDone()
-                            || trial.cluster
-                                    .currentLeader()
-                                    .filter(now -> !now.equals(leader))
-                                    .isPresent());
-            // The former leader may learn of it later.
-            var _ = output.copy().completeOnTimeout(0, 20, TimeUnit.SECONDS).join();
+                    "the leader has noticed",
+                    () -> trial.cluster
+                            .status()
+                            .path("warehouse")
+                            .path("problem")
+                            .asString("")
+                            .contains("does not answer"));
+            // Time for a handover, if one had begun.
+            Wait.millis(4_000);
             gateways.calm();
-            int status = Wait.resultOf(output);
-            assertThat(status).isIn(200, 307, 503);
-            ExpectedToFail.because(
-                    "the read is given up with the term, so one that takes over 15 s never ends",
-                    () -> assertThat(status).isEqualTo(200));
+            assertThat(Wait.resultOf(output)).isEqualTo(200);
+            assertThat(trial.cluster.leader()).isEqualTo(leader);
             trial.check();
         }
     }

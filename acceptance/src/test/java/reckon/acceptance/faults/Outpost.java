@@ -26,6 +26,7 @@ final class Outpost implements AutoCloseable {
     private static final String BILL = """
             CREATE TABLE bills AS SELECT next_number(getvariable('series'), row_number() OVER (ORDER BY item)) AS no, item
             FROM read_csv(getvariable('file'));
+            CREATE UNIQUE INDEX billed_items ON bills (item);
             """;
 
     final Node coordinator;

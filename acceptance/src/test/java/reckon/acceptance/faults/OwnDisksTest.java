@@ -30,12 +30,15 @@ class OwnDisksTest extends SharedTrial {
         faults.kill(cluster.workers.subList(0, 2));
         Clients.Submission run = trial.submit(Job.of("short", Pipeline.RECEIPTS));
         Wait.until(
-                "the submission is answered",
-                () -> !run.state().isEmpty()
-                        || History.only(Event.Unanswered.class, trial.history.events()).stream()
-                                .anyMatch(answer -> answer.job().key().equals("short")
-                                        && answer.reason().contains("expected " + Input.ORDER_FILES + " input files")));
-        assertThat(run.state()).isEmpty();
+                "the submission waits for them",
+                () -> cluster.status()
+                        .path("runs")
+                        .valueStream()
+                        .anyMatch(listed -> listed.path("waiting_for")
+                                .asString("")
+                                .contains("expected " + Input.ORDER_FILES + " input files")));
+        assertThat(run.state()).isIn("", "queued");
+        assertThat(cluster.status().path("refusals")).isEmpty();
         faults.calm();
         assertThat(run.published().path("input_files").asInt()).isEqualTo(Input.ORDER_FILES);
     }

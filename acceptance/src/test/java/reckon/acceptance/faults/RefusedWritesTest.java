@@ -2,7 +2,6 @@ package reckon.acceptance.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import reckon.acceptance.known.ExpectedToFail;
 import reckon.s3.FaultyProxy;
 import reckon.s3.FaultyProxy.Fault;
 import reckon.s3.LocalS3;
@@ -154,11 +152,34 @@ class RefusedWritesTest {
             cluster.bill("monday", "INV");
             denies.set(true);
             var submitted = Wait.inBackground(() -> Uncheck.get(() -> cluster.submit("tuesday", "INV")));
-            Wait.until("it is answered", submitted::isDone);
-            Throwable refusal = catchThrowable(() -> Wait.resultOf(submitted));
-            ExpectedToFail.because(
-                    "it refuses, though the next leader might read",
-                    () -> assertThat(refusal).isNull());
+            cluster.awaitRun("tuesday", "state", "queued");
+            int tries = door.faults.get();
+            Wait.until("reads were tried again and again", () -> door.faults.get() > tries + 30);
+            assertThat(submitted).isNotDone();
+            denies.set(false);
+            Wait.resultOf(submitted);
+            assertThat(Outpost.firstOf(cluster.awaitEnd("tuesday"), "INV")).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void storeThatThrottlesBeyondAllRetriesHoldsASubmission() throws IOException {
+        AtomicBoolean throttles = new AtomicBoolean();
+        try (FaultyProxy door = new FaultyProxy(
+                        "127.0.0.1",
+                        LocalS3.shared().endpoint(),
+                        (_, line) -> throttles.get() && line.matches(PARQUET) ? Fault.THROTTLE : Fault.NONE);
+                Outpost cluster = new Outpost(folder, warehouse(), List.of(), through(door))) {
+            cluster.startWorker("w0", LocalS3.shared().wrapper(), Map.of());
+            cluster.bill("monday", "INV");
+            throttles.set(true);
+            var submitted = Wait.inBackground(() -> cluster.submit(
+                    "sum", "CREATE TABLE n AS SELECT sum(no) FROM 'published/*/bills/*.parquet'", Map.of()));
+            cluster.awaitRun("sum", "waiting_for", "another try");
+            throttles.set(false);
+            Wait.resultOf(submitted);
+            assertThat(cluster.awaitEnd("sum").path("state").asString()).isEqualTo("published");
+            assertThat(cluster.status().path("refusals")).isEmpty();
         }
     }
 

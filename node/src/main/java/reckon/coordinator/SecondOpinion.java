@@ -1,0 +1,56 @@
+package reckon.coordinator;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.gate.GateMessage;
+import reckon.ledger.LedgerView;
+import reckon.warehouse.Logbook;
+
+/**
+ * A follower's try at a warehouse that fails its leader. A new leader has to read the whole warehouse first, so handing
+ * over only prolongs an outage that all coordinators share. Nothing here blocks its caller.
+ */
+final class SecondOpinion {
+    private static final Logger LOG = LoggerFactory.getLogger(SecondOpinion.class);
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+
+    private final AtomicBoolean isTrying = new AtomicBoolean();
+
+    static void ask(Services services) {
+        if (services.coordinators().size() == 1) {
+            return;
+        }
+        String self = services.transport().address();
+        services.coordinators().stream()
+                .filter(other -> !other.equals(self))
+                .forEach(other -> services.transport().send(other, new GateMessage.TryWarehouse(self)));
+    }
+
+    void give(Services services, String leader) {
+        if (services.majority().ledger().leadingTerm() != 0 || isTrying.getAndSet(true)) {
+            return;
+        }
+        Thread.ofPlatform().name("second-opinion").daemon().start(() -> {
+            try {
+                if (services.majority()
+                        .read(LedgerView::warehouse)
+                        .map(new Logbook(services.warehouse())::has)
+                        .orElse(true)) {
+                    services.warehouse().checkWritable();
+                    services.transport()
+                            .send(
+                                    leader,
+                                    new GateMessage.WarehouseWorks(
+                                            services.transport().address()));
+                }
+            } catch (RuntimeException e) {
+                LOG.debug("The warehouse fails here too", e);
+            }
+            LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+            isTrying.set(false);
+        });
+    }
+}
