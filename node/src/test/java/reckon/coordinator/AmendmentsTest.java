@@ -24,7 +24,7 @@ class AmendmentsTest {
             keeper.bill("monday");
             Logbook logbook = new Logbook(keeper.services.warehouse());
             Logbook.Entry last = logbook.read(null).last();
-            logbook.amend(
+            var _ = logbook.amend(
                             last,
                             List.of(new Amendment.Batch(
                                     last.mark().epoch(), last.mark().entry() + 1, SKIP)))
