@@ -225,22 +225,24 @@ public final class Indexes {
                 .toList();
     }
 
-    /** A pipeline that computes a series may draw from any. */
     private List<Run> mayPrecede(RunProfile profile) {
         return Lists.filter(
-                runs.standingBeside(null),
-                run -> precedes(run, profile)
-                        || (profile.use().computesSeries()
-                                && !run.result().drawn().isEmpty()));
+                runs.standingBeside(null), run -> precedes(run, profile) || mayShareASeries(run, profile.use()));
     }
 
-    /** Whether the pipeline replaces the run or names one of its series, or else has the very same tables. */
+    /** Whether the pipeline replaces the run or names one of its series. Where no name can tell, all their tables must be the same. */
     private static boolean precedes(Run run, RunProfile profile) {
         IndexUse use = profile.use();
+        boolean drawsNothing = use.series().isEmpty() && use.seriesPrefixes().isEmpty();
         return run.key().equals(profile.replaces())
                 || drewFrom(run, use.series())
-                || ((use.series().isEmpty() || use.computesSeries())
+                || ((drawsNothing || mayShareASeries(run, use))
                         && Set.copyOf(run.profile().tables()).equals(Set.copyOf(profile.tables())));
+    }
+
+    private static boolean mayShareASeries(Run run, IndexUse use) {
+        return run.result().drawn().keySet().stream()
+                .anyMatch(name -> use.seriesPrefixes().stream().anyMatch(name::startsWith));
     }
 
     static boolean drewFrom(Run run, Collection<String> series) {

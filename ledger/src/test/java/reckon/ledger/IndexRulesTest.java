@@ -61,10 +61,22 @@ class IndexRulesTest {
     @Test
     void aComputedSeriesIsJudgedAtTheCommitAndUsesNoNumbers() {
         bill("first", declares(day("1")));
-        admit("second", profile(null, new IndexUse(List.of(), List.of(), List.of(), true, AGAIN)));
+        admit("second", profile(null, new IndexUse(List.of(), List.of(), List.of(), List.of(""), AGAIN)));
         ledger.assertRefused(commit("second"), "does not declare");
         assertThat(ledger.run("second").result().refused()).isTrue();
         assertThat(ledger.view().series()).isEqualTo(Map.of("INV", 1L));
+    }
+
+    @Test
+    void aComputedSeriesConcernsOnlyTheRunsThatItsPrefixAllows() {
+        bill("old", declares());
+        for (String prefix : List.of("", "IN", "CRN-")) {
+            RunProfile computing =
+                    profile(null, new IndexUse(List.of(IDS), List.of(), List.of(), List.of(prefix), Waivers.NONE));
+            assertThat(indexes().lacking(computing, "ids"))
+                    .hasSize(prefix.equals("CRN-") ? 0 : 1)
+                    .isEqualTo(indexes().adoptable(computing, "ids"));
+        }
     }
 
     @Test
@@ -198,7 +210,7 @@ class IndexRulesTest {
     }
 
     private static RunProfile profile(String replaces, Waivers waivers, Claims... claims) {
-        return profile(replaces, new IndexUse(List.of(claims), List.of(), List.of("INV"), false, waivers));
+        return profile(replaces, new IndexUse(List.of(claims), List.of(), List.of("INV"), List.of(), waivers));
     }
 
     private static RunProfile profile(String replaces, IndexUse use) {

@@ -20,7 +20,7 @@ class ReplicaTest {
     private static final Path FORMAT_1 = Path.of("src/test/resources/format-1");
     private static final Path FORMAT_2 = Path.of("src/test/resources/format-2");
     private static final Path FORMAT_3 = Path.of("src/test/resources/format-3");
-private static final Path FORMAT_4 = Path.of("src/test/resources/format-4");
+    private static final Path FORMAT_4 = Path.of("src/test/resources/format-4");
 
     /** Every kind of command of format 1. The entry at position i has index i, which gives the runs their ids. */
     private static List<Command> history() {
@@ -165,20 +165,25 @@ private static final Path FORMAT_4 = Path.of("src/test/resources/format-4");
     }
 
     /** The entries hold claims of both kinds, and every kind of amendment. */
-@Test
-void readsEntriesAndASnapshotOfFormat4() throws IOException {
-Log fromSnapshot = storedSnapshot(FORMAT_4);
-assertSameContents(Log.of(storedEntries(FORMAT_4)), fromSnapshot);
-Indexes indexes = fromSnapshot.view().published().indexes();
-assertThat(indexes.entriesOf("days")).extracting(entry -> entry.run().key() + " " + entry.origin())
-.containsExactly("adopted ADOPTED", "skipped SKIPPED", "forgotten FORGOTTEN", "night DECLARED", "fix DECLARED");
-assertThat(indexes.history("days", null, null).standing()).extracting(held -> held.run() + " " + held.claims().constantKeys())
-.containsExactly("adopted [[2027-01-01]]", "fix [[2027-01-04]]");
-assertThat(indexes.history("ids", null, "fix").replaced().claims().folder()).startsWith("ids-");
-assertThat(indexes.lacks(fromSnapshot.view().run("adopted").orElseThrow(), "ids")).isFalse();
-}
+    @Test
+    void readsEntriesAndASnapshotOfFormat4() throws IOException {
+        Log fromSnapshot = storedSnapshot(FORMAT_4);
+        assertSameContents(Log.of(storedEntries(FORMAT_4)), fromSnapshot);
+        Indexes indexes = fromSnapshot.view().published().indexes();
+        assertThat(indexes.entriesOf("days"))
+                .extracting(entry -> entry.run().key() + " " + entry.origin())
+                .containsExactly(
+                        "adopted ADOPTED", "skipped SKIPPED", "forgotten FORGOTTEN", "night DECLARED", "fix DECLARED");
+        assertThat(indexes.history("days", null, null).standing())
+                .extracting(held -> held.run() + " " + held.claims().constantKeys())
+                .containsExactly("adopted [[2027-01-01]]", "fix [[2027-01-04]]");
+        assertThat(indexes.history("ids", null, "fix").replaced().claims().folder())
+                .startsWith("ids-");
+        assertThat(indexes.lacks(fromSnapshot.view().run("adopted").orElseThrow(), "ids"))
+                .isFalse();
+    }
 
-private static List<byte[]> storedEntries(Path format) throws IOException {
+    private static List<byte[]> storedEntries(Path format) throws IOException {
         return Files.readAllLines(format.resolve("entries.hex")).stream()
                 .map(HexFormat.of()::parseHex)
                 .toList();

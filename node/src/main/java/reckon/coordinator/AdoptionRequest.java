@@ -116,7 +116,7 @@ final class AdoptionRequest {
                         name -> new UniqueIndex(name, List.of(), null, null).claims()),
                 List.of(),
                 declared.series(),
-                declared.computesSeries(),
+                declared.computesSeries() ? List.of("") : List.of(),
                 Waivers.NONE);
         return new RunProfile(true, declared.tables(), List.of(), request.replaces(), null, use);
     }

@@ -53,7 +53,7 @@ record Billing(PipelineRequest request, Pipeline pipeline, Planned planned) {
                         Lists.map(pipeline.indexes(), UniqueIndex::claims),
                         pipeline.claimed(),
                         series.constants(),
-                        series.computesAny(),
+                        series.prefixes(),
                         request.waivers()));
     }
 }

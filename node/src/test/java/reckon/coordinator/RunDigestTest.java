@@ -52,13 +52,13 @@ class RunDigestTest {
                 .profile("")
                 .use();
         assertThat(named.series()).containsExactly("A-0");
-        assertThat(named.computesSeries()).isFalse();
+        assertThat(named.seriesPrefixes()).isEmpty();
 
         IndexUse computed = billingOf(request(SQL.replace("'A'", "'A-' || id"), VARIABLES))
                 .profile("")
                 .use();
         assertThat(computed.series()).isEmpty();
-        assertThat(computed.computesSeries()).isTrue();
+        assertThat(computed.seriesPrefixes()).containsExactly("A-");
     }
 
     @Test

@@ -10,15 +10,16 @@ import reckon.plan.TaskReport.OutputFile;
  * @param claims one for each index that it declares
  * @param claimed the indexes that it reads through {@code claimed}
  * @param series those that its SQL names by constants
- * @param computesSeries whether it may draw from others too, which only its commit tells
+ * @param seriesPrefixes for each series that it computes from its rows, the constant start of the name, which may be empty
  */
 public record IndexUse(
         List<Claims> claims,
         List<String> claimed,
         List<String> series,
-        boolean computesSeries,
+        List<String> seriesPrefixes,
         IndexHistory.Waivers waivers) {
-    public static final IndexUse NONE = new IndexUse(List.of(), List.of(), List.of(), false, IndexHistory.Waivers.NONE);
+    public static final IndexUse NONE =
+            new IndexUse(List.of(), List.of(), List.of(), List.of(), IndexHistory.Waivers.NONE);
 
     /** The names of its indexes, sorted. */
     public List<String> declared() {
@@ -27,6 +28,6 @@ public record IndexUse(
 
     /** @param files all that the run commits */
     public IndexUse writtenAs(List<OutputFile> files) {
-        return new IndexUse(Lists.map(claims, own -> own.writtenAs(files)), claimed, series, computesSeries, waivers);
+        return new IndexUse(Lists.map(claims, own -> own.writtenAs(files)), claimed, series, seriesPrefixes, waivers);
     }
 }
