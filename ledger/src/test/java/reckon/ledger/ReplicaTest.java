@@ -178,7 +178,7 @@ class ReplicaTest {
                 .extracting(held -> held.run() + " " + held.claims().constantKeys())
                 .containsExactly("adopted [[2027-01-01]]", "fix [[2027-01-04]]");
         assertThat(indexes.history("ids", null, "fix").replaced().claims().folder())
-                .startsWith("ids-");
+                .isEqualTo("ids/id=4593889088484036785");
         assertThat(indexes.lacks(fromSnapshot.view().run("adopted").orElseThrow(), "ids"))
                 .isFalse();
     }

@@ -15,7 +15,9 @@ import reckon.ledger.LedgerView;
 import reckon.ledger.Refusal;
 import reckon.ledger.Run;
 import reckon.plan.Json;
+import reckon.plan.Lists;
 import reckon.plan.Retention;
+import reckon.plan.index.IndexUse;
 
 /** Joins what the ledger, the scheduler and the publisher know of a run. */
 record RunViews(
@@ -85,8 +87,19 @@ record RunViews(
                 run.retention() != Retention.KEPT && state != Run.State.VOID,
                 state == Run.State.FAILED && wasRefused(run),
                 services.majority().read(view -> view.published().indexes().skippedBy(run)),
-                admission.warningsOf(run.key()),
+                Lists.join(admission.warningsOf(run.key()), unguarded(run)),
                 progress.map(SchedulerHost.Progress::figures).orElseGet(() -> storedFigures(run)));
+    }
+
+    private static List<String> unguarded(Run run) {
+        IndexUse use = run.profile().indexes();
+        return use != null
+                        && use.claims().isEmpty()
+                        && !use.waivers().again()
+                        && !run.result().drawn().isEmpty()
+                ? List.of(
+                        "This pipeline draws numbers and declares no unique index, so its next run will be refused. Say what it bills once with CREATE UNIQUE INDEX name ON your_table (your_id).")
+                : List.of();
     }
 
     /** A queued run ends no earlier than the one at the head of its queue. */

@@ -51,6 +51,8 @@ public final class Binder {
                 needed.addFirst(definition);
             }
         }
+        // The part may have no output of its own, which a pipeline needs.
+        needed.add(Definition.check(Fragment.of("SELECT 1")));
         try {
             Pipeline part = PlanningThread.call(() -> bindHere(index, () -> needed, settings, _ -> {}, _ -> {
                 throw new Refusal("it reads a file");
