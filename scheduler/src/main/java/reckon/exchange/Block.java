@@ -2,9 +2,11 @@ package reckon.exchange;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.PeerMessage.Piece;
 import reckon.protocol.Result;
+import reckon.protocol.RunShape.Peer;
 
 /** All of one attempt's rows for one partition. Its pages are freed when the last user has released it. */
 final class Block {
@@ -20,6 +22,10 @@ final class Block {
     final long checksum;
     /** It came over the network, and no finished task has counted it yet. */
     boolean uncounted;
+
+    /** The first home that acknowledged it, which need not be sent it again after an absence. */
+    @Nullable
+    Peer firstTaker;
 
     private int users = 1;
 

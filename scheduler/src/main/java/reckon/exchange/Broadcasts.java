@@ -27,11 +27,15 @@ final class Broadcasts {
 
     void begin(Block block) {
         inbox.offer(block);
-        if (isFlat()) {
-            beginTree(run.shape().roster(), block, Errand.RELAY);
+        int workers = run.shape().roster().size();
+        if (run.shape().topology() == Topology.FLAT) {
+            beginTree(run.shape().roster(), block, new Errand(Purpose.RELAY, 0, workers));
         } else {
-            int column = run.place() < 0 ? 0 : cell().column();
-            beginTree(column(column), block, new Errand(Purpose.COLUMN, column));
+            int column = run.place() < 0 ? 0 : run.grid().cellOf(run.self).column();
+            beginTree(
+                    run.grid().column(column, run.avoided::contains),
+                    block,
+                    new Errand(Purpose.COLUMN, column, workers));
         }
     }
 
@@ -40,17 +44,22 @@ final class Broadcasts {
         inbox.offer(block);
         Slot slot = inbox.slot(block.edge, block.partition);
         int mark = 2 * block.producer + (errand.purpose() == Purpose.COLUMN ? 1 : 0);
-        if (run.place() < 0 || slot.relayed.get(mark)) {
+        int workers = Math.min(errand.workers(), run.shape().roster().size());
+        if (run.place() < 0 || run.place() >= workers || slot.relayed.get(mark)) {
             return;
         }
         slot.relayed.set(mark);
-        if (isFlat()) {
-            continueTree(run.shape().roster(), run.place(), block, errand);
-        } else if (errand.purpose() == Purpose.COLUMN) {
-            continueTree(column(errand.target()), cell().row(), block, errand);
-            beginTree(run.grid().row(cell().row()), block, Errand.RELAY);
+        if (errand.purpose() == Purpose.RELAY) {
+            continueTree(run.shape().roster().subList(0, workers), run.place(), block, errand);
+            return;
+        }
+        Grid grid = run.gridOf(workers);
+        Grid.Cell cell = grid.cellOf(run.self);
+        if (errand.purpose() == Purpose.COLUMN) {
+            continueTree(grid.column(errand.target(), run.avoided::contains), cell.row(), block, errand);
+            beginTree(grid.row(cell.row()), block, new Errand(Purpose.ROW, 0, workers));
         } else {
-            continueTree(run.grid().row(cell().row()), cell().column(), block, errand);
+            continueTree(grid.row(cell.row()), cell.column(), block, errand);
         }
     }
 
@@ -77,17 +86,5 @@ final class Broadcasts {
         EdgeShape edge = run.edge(block.edge);
         long tree = edge.collected() ? Result.term(edge.producer(), 0) : Result.term(block.edge, block.producer);
         return new RelayTree(members, Math.floorMod(tree, members.size()));
-    }
-
-    private boolean isFlat() {
-        return run.shape().topology() == Topology.FLAT;
-    }
-
-    private Grid.Cell cell() {
-        return run.grid().cellOf(run.self);
-    }
-
-    private List<Peer> column(int column) {
-        return run.grid().column(column, run.avoided::contains);
     }
 }

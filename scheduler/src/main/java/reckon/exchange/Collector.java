@@ -35,7 +35,8 @@ final class Collector {
 
     /** A producer has sent the block to this worker's inbox, or is this worker. */
     void take(Block block, Slot slot) {
-        if (run.edge(block.edge).collected() && run.collectorOf(block.edge).equals(run.self)) {
+        if (run.edge(block.edge).collected()
+                && run.shape().collectorOf(block.edge).address().equals(run.self)) {
             Held held = byEdge.computeIfAbsent(block.edge, _ -> new Held());
             held.blocks.add(block.retain());
             held.arrivalMillis = run.now();

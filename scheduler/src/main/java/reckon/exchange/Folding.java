@@ -131,7 +131,7 @@ final class Folding {
         return run.edge(slot.edge).spread() == Spread.FORWARD
                 || slot.readers.stream().anyMatch(reader -> reader.assign.stage() == key.stage())
                 || candidates.anyMatch(
-                        task -> run.homes().current(key.stage(), task).equals(run.self));
+                        task -> run.shape().home(key.stage(), task).address().equals(run.self));
     }
 
     /** Starts steps until so many are under way, for the earliest stages first. */

@@ -19,7 +19,7 @@ final class HeldPushes {
     private static final long LONGEST_HOLD_MILLIS = 3_000;
 
     private final RunContext run;
-    private final Outputs outputs;
+    private final Pushes pushes;
     private final Routes routes;
     private final IntPredicate hasTaskOfStage;
     private final List<Result> held = new ArrayList<>();
@@ -29,9 +29,9 @@ final class HeldPushes {
 
     private long sinceMillis;
 
-    HeldPushes(RunContext run, Outputs outputs, Routes routes, IntPredicate hasTaskOfStage) {
+    HeldPushes(RunContext run, Pushes pushes, Routes routes, IntPredicate hasTaskOfStage) {
         this.run = run;
-        this.outputs = outputs;
+        this.pushes = pushes;
         this.routes = routes;
         this.hasTaskOfStage = hasTaskOfStage;
     }
@@ -59,7 +59,7 @@ final class HeldPushes {
         if (isWorthSending(heldBytes, run.peerCount(), run.now() - sinceMillis)
                 || !held.stream().mapToInt(Result::stage).allMatch(hasTaskOfStage)) {
             boolean byRelay = routes.suitsRelays(heldBytes, homes);
-            held.forEach(result -> outputs.push(result.stage(), result.attempt(), byRelay));
+            held.forEach(result -> pushes.push(result.stage(), result.attempt(), byRelay));
             held.clear();
             heldBytes = 0;
             homes = 0;

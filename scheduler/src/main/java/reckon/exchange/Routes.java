@@ -46,7 +46,11 @@ final class Routes {
 
     /** Whether a reader that pulls from many holders, or a holder with many readers, would have too many peers. */
     boolean relaysPulls(String holder) {
-        return run.shape().topology() == Topology.GRID && !nextHop(holder).equals(holder);
+        return relaysAll() && !nextHop(holder).equals(holder);
+    }
+
+    boolean relaysAll() {
+        return run.shape().topology() == Topology.GRID;
     }
 
     /** @param onArrival runs only if the reader itself has acknowledged the block */

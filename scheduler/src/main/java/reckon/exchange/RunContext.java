@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import reckon.plan.Lists;
 import reckon.protocol.Grid;
-import reckon.protocol.Homes;
 import reckon.protocol.Neighbours;
 import reckon.protocol.Report;
 import reckon.protocol.RunShape;
@@ -32,9 +32,11 @@ final class RunContext {
 
     private final Map<String, Long> movingMillis = new HashMap<>();
 
+    /** By the size that the roster had. */
+    private final Map<Integer, Grid> grids = new HashMap<>();
+
     private RunShape shape;
-    private Homes homes;
-    private Grid grid;
+
     private int place;
 
     RunContext(RunShape shape, Session session, WorkerEffects effects) {
@@ -45,21 +47,12 @@ final class RunContext {
         reshape(shape);
     }
 
-    /** Two shapes of one run differ only in their rosters. */
-    void reshape(RunShape newShape) {
-        shape = newShape;
-        homes = new Homes(newShape, avoided);
-        grid = new Grid(newShape.roster());
-        place = newShape.placeOf(self);
-    }
-
-    /** Returns those that were not avoided before. */
-    List<String> avoid(List<String> addresses) {
-        List<String> added =
-                addresses.stream().filter(address -> !avoided.contains(address)).toList();
+    void reshape(RunShape next) {
+        shape = next;
+        place = next.placeOf(self);
+        grids.clear();
         avoided.clear();
-        avoided.addAll(addresses);
-        return added;
+        avoided.addAll(next.avoided());
     }
 
     void markMoving(String address) {
@@ -91,26 +84,20 @@ final class RunContext {
 
     /** For how long a relay may hold a block that a reader waits for. */
     long transitMillis() {
-        return shape.topology() == Topology.FLAT ? 0 : Transit.MILLIS_A_MESSAGE * grid.rowCount();
+        return shape.topology() == Topology.FLAT ? 0 : Transit.MILLIS_A_MESSAGE * grid().rowCount();
     }
 
     /** How many workers an all-to-all of large blocks sends to. */
     int peerCount() {
         return shape.topology() == Topology.GRID
-                ? shape.roster().size() / grid.rowCount() + grid.rowCount()
+                ? shape.roster().size() / grid().rowCount() + grid().rowCount()
                 : shape.roster().size();
     }
 
     List<String> neighbours() {
-        return new Neighbours(shape.roster(), shape.topology(), grid).of(self);
-    }
-
-    /** The edges of one stage share a collector, so that their blocks share messages. */
-    String collectorOf(int id) {
-        EdgeShape edge = edge(id);
-        return homes.current(
-                edge.producer(),
-                edge.producer() % shape.stages().get(edge.producer()).tasks());
+        return Lists.filter(
+                new Neighbours(shape.roster(), shape.topology(), grid()).of(self),
+                address -> !avoided.contains(address));
     }
 
     /** Whether the stage has several tasks for each slot of the cluster, were all workers like this one. */
@@ -120,18 +107,19 @@ final class RunContext {
     }
 
     Grid grid() {
-        return grid;
+        return gridOf(shape.roster().size());
+    }
+
+    Grid gridOf(int workers) {
+        return grids.computeIfAbsent(
+                workers, _ -> new Grid(shape.roster().subList(0, workers), Math.min(workers, shape.founders())));
     }
 
     RunShape shape() {
         return shape;
     }
 
-    Homes homes() {
-        return homes;
-    }
-
-    /** In the roster; -1 for a worker that joined later. */
+    /** In the roster; -1 until the leader has announced this worker. */
     int place() {
         return place;
     }

@@ -15,12 +15,13 @@ final class Transit {
     /** While it is unknown whether readers wait, a relay spends at most one message in this time. */
     static final long MILLIS_A_MESSAGE = 10;
 
-    private record Parcel(String reader, Block block) {}
+    private record Parcel(int place, Block block) {}
 
     private final RunContext run;
     private final Routes routes;
     private final IntPredicate hasTaskOfStage;
     private final List<Parcel> held = new ArrayList<>();
+    private final List<Parcel> early = new ArrayList<>();
     private final BitSet edges = new BitSet();
     private final BitSet readers = new BitSet();
     private long heldBytes;
@@ -33,15 +34,26 @@ final class Transit {
         this.hasTaskOfStage = hasTaskOfStage;
     }
 
-    /** @param place of the reader, in a roster that for a moment after a change of leader may be another than ours */
+    /** @param place of the reader. The sender may have heard of a new worker a moment before this one. */
     void take(Block block, int place) {
-        List<Peer> roster = run.shape().roster();
-        if (place < roster.size()) {
-            sinceMillis = held.isEmpty() ? run.now() : sinceMillis;
-            held.add(new Parcel(roster.get(place).address(), block.retain()));
-            edges.set(block.edge);
-            readers.set(place);
-            heldBytes += block.bytes;
+        var parcel = new Parcel(place, block.retain());
+        if (place >= run.shape().roster().size()) {
+            early.add(parcel);
+            return;
+        }
+        sinceMillis = held.isEmpty() ? run.now() : sinceMillis;
+        held.add(parcel);
+        edges.set(block.edge);
+        readers.set(place);
+        heldBytes += block.bytes;
+    }
+
+    void reshaped() {
+        List<Parcel> parcels = new ArrayList<>(early);
+        early.clear();
+        for (Parcel parcel : parcels) {
+            take(parcel.block(), parcel.place());
+            parcel.block().release();
         }
     }
 
@@ -49,9 +61,12 @@ final class Transit {
         if (held.isEmpty() || !isDue()) {
             return;
         }
+        List<Peer> roster = run.shape().roster();
         for (Parcel parcel : held) {
-            if (!run.avoided.contains(parcel.reader())) {
-                routes.deliver(parcel.reader(), parcel.block(), false, () -> {});
+            // A new leader's roster may be shorter.
+            if (parcel.place() < roster.size()
+                    && !run.avoided.contains(roster.get(parcel.place()).address())) {
+                routes.deliver(roster.get(parcel.place()).address(), parcel.block(), false, () -> {});
             }
         }
         passedMillis = run.now();
@@ -68,7 +83,13 @@ final class Transit {
                 && !edges.stream().map(edge -> run.edge(edge).producer()).allMatch(hasTaskOfStage);
     }
 
-    void clear() {
+    void close() {
+        early.forEach(parcel -> parcel.block().release());
+        early.clear();
+        clear();
+    }
+
+    private void clear() {
         held.forEach(parcel -> parcel.block().release());
         held.clear();
         edges.clear();

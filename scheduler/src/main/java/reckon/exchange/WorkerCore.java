@@ -211,7 +211,7 @@ public final class WorkerCore {
         String name = begin.shape().run();
         WorkerRun known = runs.get(name);
         if (known != null) {
-            known.context.reshape(begin.shape());
+            known.obey(new Order.Adopt(name, begin.shape()));
             return;
         }
         ended.remove(name);

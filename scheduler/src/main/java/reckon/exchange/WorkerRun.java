@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.Report;
+import reckon.protocol.RunShape;
 
 /** One run on one worker: hands each event to the part that deals with it. */
 final class WorkerRun {
@@ -31,7 +32,8 @@ final class WorkerRun {
     private final Broadcasts broadcasts;
     private final Outputs outputs;
     private final Replication replication;
-    private final HeldPushes pushes;
+    private final Pushes pushes;
+    private final HeldPushes held;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
     private final Map<Long, Storing> storing = new LinkedHashMap<>();
     private Order.@Nullable Tally tally;
@@ -47,9 +49,10 @@ final class WorkerRun {
         transit = new Transit(context, routes, this::hasTaskOfStage);
         broadcasts = new Broadcasts(context, inbox, outbox);
         collector = new Collector(context, broadcasts, routes::isRead);
-        outputs = new Outputs(context, inbox, routes, broadcasts);
+        outputs = new Outputs(context, inbox, routes);
         replication = new Replication(context, outbox, outputs);
-        pushes = new HeldPushes(context, outputs, routes, this::hasTaskOfStage);
+        pushes = new Pushes(context, outputs, routes, broadcasts);
+        held = new HeldPushes(context, pushes, routes, this::hasTaskOfStage);
     }
 
     private void entered(Block block, Slot slot) {
@@ -60,17 +63,13 @@ final class WorkerRun {
     void obey(Order.InRun order) {
         switch (order) {
             case Order.SendShape _ -> context.session.report(new Report.Shape(context.name, context.shape()));
-            case Order.Avoid avoid -> {
-                List<String> collectors = IntStream.range(
-                                0, context.shape().edges().size())
-                        .mapToObj(context::collectorOf)
-                        .toList();
-                List<String> added = context.avoid(avoid.addresses());
-                added.forEach(outbox::drop);
-                routes.avoid(added);
-                outputs.collectAnew(edge -> !collectors.get(edge).equals(context.collectorOf(edge)));
-                eachNeed(need -> need.avoid(added));
-                replication.tick();
+            case Order.Adopt adopt -> reshape(adopt.shape());
+            case Order.Reshape change -> {
+                if (change.previousId() == context.shape().id()) {
+                    reshape(context.shape().after(change));
+                } else if (change.id() > context.shape().id()) {
+                    context.session.report(new Report.NeedPlan(context.name));
+                }
             }
             case Order.Assign assign -> {
                 assign.inputs().forEach(input -> routes.markRead(input.edge()));
@@ -96,6 +95,21 @@ final class WorkerRun {
                 });
         }
         flush();
+    }
+
+    private void reshape(RunShape next) {
+        RunShape before = context.shape();
+        List<String> gone = Lists.filter(next.avoided(), address -> !context.avoided.contains(address));
+        context.reshape(next);
+        if (next.roster().size() != before.roster().size()) {
+            context.effects.keepConnected(context.neighbours());
+        }
+        gone.forEach(outbox::drop);
+        routes.avoid(gone);
+        transit.reshaped();
+        pushes.follow(before);
+        eachNeed(need -> need.avoid(gone));
+        replication.tick();
     }
 
     void receive(PeerMessage message, List<Page> pages) {
@@ -138,7 +152,7 @@ final class WorkerRun {
     private void arrived(Errand errand, Block block) {
         switch (errand.purpose()) {
             case INBOX -> inbox.offer(block);
-            case RELAY, COLUMN -> broadcasts.relay(block, errand);
+            case RELAY, COLUMN, ROW -> broadcasts.relay(block, errand);
             case ONWARD -> transit.take(block, errand.target());
             case REPLICA -> outputs.of(block.attempt).put(block.retain());
         }
@@ -179,11 +193,13 @@ final class WorkerRun {
             outputs.add(job.attempt(), output);
             if (job.assign.push()) {
                 outputs.forward(job.stage(), output);
-                pushes.add(Objects.requireNonNull(output.result));
+                held.add(Objects.requireNonNull(output.result));
+            } else {
+                pushes.pushRemade(job.stage(), output);
             }
         }
         close(attemptOf(job), output != null);
-        pushes.pushIfDue();
+        held.pushIfDue();
         return output;
     }
 
@@ -257,7 +273,7 @@ final class WorkerRun {
     }
 
     void tick() {
-        pushes.pushIfDue();
+        held.pushIfDue();
         collector.tick();
         outbox.tick();
         eachNeed(Need::tick);
@@ -291,7 +307,7 @@ final class WorkerRun {
         storing.keySet().forEach(this::cancel);
         folding.clear();
         collector.close();
-        transit.clear();
+        transit.close();
         routes.close();
         outbox.close();
         outputs.close();

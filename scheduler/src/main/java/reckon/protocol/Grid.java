@@ -23,7 +23,19 @@ public final class Grid {
     private final Map<String, Cell> cells = new HashMap<>();
 
     public Grid(List<Peer> roster) {
-        rows = rowsOf(roster);
+        this(roster, roster.size());
+    }
+
+    /**
+     * A new grid would give every worker new neighbours, and a handshake with each. So workers that came after the founders
+     * only lengthen the rows, until the roster has doubled.
+     */
+    public Grid(List<Peer> roster, int founders) {
+        int laidOut = founders * Integer.highestOneBit(roster.size() / founders);
+        rows = rowsOf(roster.subList(0, laidOut));
+        for (int place = laidOut; place < roster.size(); place++) {
+            rows.get(place % rows.size()).add(roster.get(place));
+        }
         Map<String, Integer> places = new HashMap<>();
         roster.forEach(peer -> places.put(peer.address(), places.size()));
         for (int row = 0; row < rows.size(); row++) {
@@ -64,7 +76,7 @@ public final class Grid {
                 .orElse(even);
     }
 
-    /** False for a worker that joined after the roster was made. */
+    /** False for a worker that is not in the roster yet. */
     public boolean has(String address) {
         return cells.containsKey(address);
     }

@@ -32,11 +32,27 @@ public sealed interface Order {
         String run();
     }
 
-    /** A new leader needs the shape that the run began with, since blocks lie where that put them. */
+    /** A new leader needs the run's shape, since blocks lie where that put them. */
     record SendShape(String run) implements InRun {}
 
-    /** The workers that are no home for now, and should be sent nothing unasked. Replaces the last list. */
-    record Avoid(String run, List<String> addresses) implements InRun {}
+    /**
+     * Workers have come or gone. It says only what a worker needs to make the next {@link RunShape} by itself.
+     *
+     * @param previousId of the shape that it follows
+     */
+    record Reshape(
+            String run,
+            long previousId,
+            long id,
+            List<RunShape.Peer> joined,
+            List<String> avoided,
+            List<RunShape.Phase> phases,
+            List<RunShape.EdgeShape> edges,
+            Topology topology)
+            implements InRun {}
+
+    /** For a worker that has missed a {@link Reshape}. */
+    record Adopt(String run, RunShape shape) implements InRun {}
 
     /**
      * @param priority of the attempts that have their input, the lowest starts first

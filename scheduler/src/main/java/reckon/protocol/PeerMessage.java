@@ -18,17 +18,26 @@ public sealed interface PeerMessage extends Message {
         RELAY,
         /** As {@link #RELAY}, in the tree over a column of the {@link Grid}; the receiver also starts its row's. */
         COLUMN,
+        /** As {@link #RELAY}, in the tree over the receiver's row. */
+        ROW,
         /** For another worker's inbox. */
         ONWARD,
         /** Part of a durable copy. */
         REPLICA
     }
 
-    /** @param target the column for {@link Purpose#COLUMN}, and the reader's place for {@link Purpose#ONWARD} */
-    record Errand(Purpose purpose, int target) {
+    /**
+     * @param target the column for {@link Purpose#COLUMN}, and the reader's place for {@link Purpose#ONWARD}
+     * @param workers for a broadcast, the roster's size when it set out, so that its tree stays the same while the roster grows
+     */
+    record Errand(Purpose purpose, int target, int workers) {
         public static final Errand INBOX = new Errand(Purpose.INBOX, 0);
-        public static final Errand RELAY = new Errand(Purpose.RELAY, 0);
+
         public static final Errand REPLICA = new Errand(Purpose.REPLICA, 0);
+
+        public Errand(Purpose purpose, int target) {
+            this(purpose, target, 0);
+        }
     }
 
     /**

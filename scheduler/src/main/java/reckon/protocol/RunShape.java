@@ -1,8 +1,12 @@
 package reckon.protocol;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import reckon.plan.Edge;
 import reckon.plan.Fold;
 import reckon.plan.Lists;
@@ -10,20 +14,48 @@ import reckon.plan.Stage;
 import reckon.plan.StagePlan;
 
 /**
- * A plan without its operators, and the workers that were there when it began. It outlives leaders.
+ * A plan without its operators, and the workers that it is spread over. It outlives leaders. The leader and each worker
+ * make the next shape from the last and an {@link Order.Reshape}.
  *
- * @param id tells it from another leader's shape of the same run
+ * @param id tells it from every other shape of the same run; a later one has a higher id
+ * @param roster it only grows, so a place in it always means the same address
  * @param topology resolved for the roster
+ * @param founders how many of the roster were there when the run began
+ * @param avoided the workers that should be sent nothing unasked
+ * @param phases of each stage, when this shape was made
+ * @param homes of each stage
  */
 public record RunShape(
-        String run, long id, List<Peer> roster, List<StageShape> stages, List<EdgeShape> edges, Topology topology) {
+        String run,
+        long id,
+        List<Peer> roster,
+        List<StageShape> stages,
+        List<EdgeShape> edges,
+        Topology topology,
+        int founders,
+        List<String> avoided,
+        List<Phase> phases,
+        List<Homes> homes) {
     /** As estimated. The collector and each relay send it all to several workers, one after another. */
     private static final long MOST_COLLECTED_BYTES = 8 << 20;
 
     /** A larger block is worth messages of its own. */
     private static final int MOST_COLLECTED_BLOCK_BYTES = 32 << 10;
 
-    public record Peer(String address, String machine) {}
+    /** @param life the id of the shape with which it joined, holding nothing; 0 if it has been there from the start */
+    public record Peer(String address, String machine, long life) {
+        public Peer(String address, String machine) {
+            this(address, machine, 0);
+        }
+    }
+
+    public enum Phase {
+        /** Its input is not complete. */
+        CLOSED,
+        OPEN,
+        /** It has had an attempt. */
+        BEGUN
+    }
 
     /**
      * @param homeOffset the place in the roster of the home of task 0
@@ -63,11 +95,30 @@ public record RunShape(
         }
     }
 
+    /** The shape with which a run begins. */
+    public RunShape(
+            String run, long id, List<Peer> roster, List<StageShape> stages, List<EdgeShape> edges, Topology topology) {
+        this(
+                run,
+                id,
+                roster,
+                stages,
+                edges,
+                topology,
+                roster.size(),
+                List.of(),
+                Lists.map(stages, _ -> Phase.CLOSED),
+                Lists.map(stages, stage -> Homes.inTurn(stage.tasks(), stage.homeOffset(), roster.size())));
+    }
+
+    public static List<EdgeShape> edgesOf(StagePlan plan, int workers) {
+        List<List<Integer>> inputs = Lists.map(plan.stages(), Stage::receives);
+        return Lists.map(plan.edges(), edge -> shapeOf(edge, plan, inputs, workers));
+    }
+
     public static RunShape of(String run, long id, List<Peer> roster, StagePlan plan, Topology topology) {
-        List<List<Integer>> inputs = plan.stages().stream().map(Stage::receives).toList();
-        List<EdgeShape> edges = plan.edges().stream()
-                .map(edge -> shapeOf(edge, plan, inputs, roster.size()))
-                .toList();
+        List<List<Integer>> inputs = Lists.map(plan.stages(), Stage::receives);
+        List<EdgeShape> edges = edgesOf(plan, roster.size());
         int[] families = families(inputs.size(), edges);
         List<StageShape> stages = new ArrayList<>();
         int nextOffset = 0;
@@ -128,6 +179,56 @@ public record RunShape(
             }
         }
         return families;
+    }
+
+    public RunShape after(Order.Reshape change) {
+        List<Peer> peers = rosterWith(change.joined());
+        Function<List<Homes>, RunShape> with = dealt -> new RunShape(
+                run,
+                change.id(),
+                peers,
+                stages,
+                change.edges(),
+                change.topology(),
+                founders,
+                change.avoided(),
+                change.phases(),
+                dealt);
+        return with.apply(new Rehoming(with.apply(homes)).homes());
+    }
+
+    /** A worker that has started again at its address keeps its place. */
+    public List<Peer> rosterWith(List<Peer> joined) {
+        if (joined.isEmpty()) {
+            return roster;
+        }
+        Map<String, Peer> peers = new LinkedHashMap<>();
+        Stream.concat(roster.stream(), joined.stream()).forEach(peer -> peers.put(peer.address(), peer));
+        return List.copyOf(peers.values());
+    }
+
+    /** It is an avoided worker only if the stage's input was being read when that left, or if all are avoided. */
+    public Peer home(int stage, int task) {
+        return roster.get(homes.get(stage).current(task));
+    }
+
+    /** The edges of one stage share a collector, so that their blocks share messages. */
+    public Peer collectorOf(int edge) {
+        int stage = edges.get(edge).producer();
+        int first = homes.get(stage).first(stage % stages.get(stage).tasks());
+        return IntStream.range(0, roster.size())
+                .mapToObj(step -> roster.get((first + step) % roster.size()))
+                .filter(peer -> !avoided.contains(peer.address()))
+                .findFirst()
+                .orElse(roster.get(first));
+    }
+
+    /** Whether producers push an edge to the homes of its readers. */
+    public boolean goesToHomes(EdgeShape edge) {
+        return edge.spread() != Spread.FORWARD
+                && !edge.choice()
+                && !edge.consumers().isEmpty()
+                && !reachesEveryone(edge);
     }
 
     /** The place of a worker in the roster, or -1. */

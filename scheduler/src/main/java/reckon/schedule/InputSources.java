@@ -1,6 +1,11 @@
 package reckon.schedule;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
 import reckon.protocol.RunShape.EdgeShape;
@@ -19,6 +24,7 @@ final class InputSources {
     /** No reader gets any collected block before the collector has all, and each would pull from every producer. */
     private static final int COLLECT_MILLIS = 500;
 
+    /** Also for latecomers, whose tree is deeper. */
     private static final long LONGEST_CROWDED_RELAY_MILLIS = 10_000;
 
     /** From a worker that is busy: measured between one-core machines, where sending takes as long as computing. */
@@ -33,15 +39,23 @@ final class InputSources {
     private static final double LOCAL_PULL_BYTES_A_MILLISECOND = 100_000;
 
     private final Run run;
-    private final double pullBytesAMillisecond;
+
+    /** For each wide broadcast, the workers that have been given a task that reads it. */
+    private final Map<Integer, Readers> readers = new HashMap<>();
+
+    private double pullBytesAMillisecond;
 
     InputSources(Run run) {
         this.run = run;
+        reshaped();
+    }
+
+    void reshaped() {
         long hosts = run.shape.roster().stream()
                 .map(peer -> peer.address().replaceFirst(":[0-9]+$", ""))
                 .distinct()
                 .count();
-        this.pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
+        pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
     }
 
     /** For a worker other than its home to get a task's input. */
@@ -84,28 +98,54 @@ final class InputSources {
             List<Order.Source> sources = Lineage.sources(List.of(producer), member);
             return new Order.Input(edgeId, 0, sources.isEmpty() ? null : sources.getFirst());
         }
-        String home = run.homes.first(task.stage.id, task.index);
-        boolean isHome = home.equals(member.address);
+
         if (edge.choice() || (task.result != null && !edge.forgets())) {
             return new Order.Input(edgeId, 0, null);
         }
         if (run.shape.reachesEveryone(edge)) {
-            long relayMillis = run.shape.roster().size() > RelayTree.FAN_OUT
-                    ? run.edgeBytes[edgeId] / RELAYED_BYTES_A_MILLISECOND
-                    : 0;
-            long mostMillis = run.members.areCrowded() ? LONGEST_CROWDED_RELAY_MILLIS : LONGEST_RELAY_MILLIS;
-            int collectMillis = edge.collected() ? COLLECT_MILLIS : 0;
-            return new Order.Input(
-                    edgeId, pushPatienceMillis(edgeId) + collectMillis + (int) Math.min(relayMillis, mostMillis), null);
+            return broadcastFor(edgeId, member);
         }
-        if (isHome) {
-            return new Order.Input(edgeId, pushPatienceMillis(edgeId), null);
+        String home = run.homeOf(task);
+        boolean isPushed = run.roster.isPushedSince(home, task.stage.openedShape) && !run.avoided.contains(home);
+        boolean isHome = home.equals(member.address);
+        String first = run.shape
+                .roster()
+                .get(run.shape.homes().get(task.stage.id).first(task.index))
+                .address();
+        Order.Source source = null;
+        if (edge.forgets()) {
+            source = !first.equals(member.address) && run.members.alive(first) != null ? inboxOf(first) : null;
+        } else if (!isHome && isPushed && !isGathered(edgeId)) {
+            source = inboxOf(home);
         }
-        boolean asksHome = run.members.alive(home) != null
-                && (edge.forgets() || (!isGathered(edgeId) && !run.avoided.contains(home)));
-        return asksHome
-                ? new Order.Input(edgeId, pushPatienceMillis(edgeId), new Order.Source(home, new int[0], new long[0]))
-                : new Order.Input(edgeId, 0, null);
+        return new Order.Input(edgeId, isPushed && (isHome || source != null) ? pushPatienceMillis(edgeId) : 0, source);
+    }
+
+    /** A worker that came too late for the tree pulls from an earlier reader, or all such would ask the producers at once. */
+    private Order.Input broadcastFor(int edge, Member member) {
+        Readers earlier = readers.computeIfAbsent(edge, _ -> new Readers());
+        earlier.add(member);
+        Member parent = null;
+        if (!run.roster.isPushedSince(member.address, run.producerOf(edge).firstOutputShape)) {
+            parent = earlier.above(member, run::isUsable);
+            if (parent == null) {
+                return new Order.Input(edge, 0, null);
+            }
+        }
+        long relayMillis = parent != null || run.shape.roster().size() > RelayTree.FAN_OUT
+                ? run.edgeBytes[edge] / RELAYED_BYTES_A_MILLISECOND
+                : 0;
+        long mostMillis =
+                parent != null || run.members.areCrowded() ? LONGEST_CROWDED_RELAY_MILLIS : LONGEST_RELAY_MILLIS;
+        int collectMillis = run.edge(edge).collected() ? COLLECT_MILLIS : 0;
+        return new Order.Input(
+                edge,
+                pushPatienceMillis(edge) + collectMillis + (int) Math.min(relayMillis, mostMillis),
+                parent == null ? null : inboxOf(parent.address));
+    }
+
+    private static Order.Source inboxOf(String address) {
+        return new Order.Source(address, new int[0], new long[0]);
     }
 
     /**
@@ -113,9 +153,32 @@ final class InputSources {
      * what was lost with its producer will not come by waiting.
      */
     private int pushPatienceMillis(int edge) {
-        return PUSH_PATIENCE_MILLIS
-                + (run.producerOf(edge).lost.isEmpty()
-                        ? (int) (run.shape.roster().size() + run.members.commonStallMillis())
-                        : 0);
+        StageState producers = run.producerOf(edge);
+        long sendingMillis = producers.lost.isEmpty() ? run.shape.roster().size() : 0;
+        long stallMillis = producers.hasLostOutput ? 0 : run.members.commonStallMillis();
+        return (int) (PUSH_PATIENCE_MILLIS + sendingMillis + stallMillis);
+    }
+
+    /** A binary tree of workers, in the order in which they came. */
+    private static final class Readers {
+        private final List<Member> members = new ArrayList<>();
+        private final Map<Member, Integer> places = new HashMap<>();
+
+        void add(Member member) {
+            if (places.putIfAbsent(member, members.size()) == null) {
+                members.add(member);
+            }
+        }
+
+        @Nullable
+        Member above(Member member, Predicate<Member> isUsable) {
+            for (int place = places.getOrDefault(member, 0); place > 0; ) {
+                place = (place - 1) / 2;
+                if (isUsable.test(members.get(place))) {
+                    return members.get(place);
+                }
+            }
+            return null;
+        }
     }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import reckon.protocol.Homes;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
 import reckon.protocol.Result;
@@ -60,7 +61,9 @@ final class Lineage {
     }
 
     private void demandInputs(Task task) {
-        boolean hasLostHome = run.avoided.contains(run.homes.first(task.stage.id, task.index));
+        Homes homes = run.shape.homes().get(task.stage.id);
+        boolean hasLostHome =
+                homes.current(task.index) != homes.first(task.index) || run.avoided.contains(run.homeOf(task));
         for (int id : task.stage.shape.inputs()) {
             EdgeShape edge = run.edge(id);
             StageState producers = run.producerOf(id);
@@ -78,14 +81,15 @@ final class Lineage {
     /** The worker is lost or excluded: moves its queue, and starts on what its unfinished partitions will need. */
     void displace(Member member) {
         placement.unqueueAll(member).forEach(this::consider);
-        int workers = run.shape.roster().size();
+
         int place = run.shape.placeOf(member.address);
         for (StageState stage : place < 0 ? List.<StageState>of() : run.stages) {
-            int first = Math.floorMod(place - stage.shape.homeOffset(), workers);
-            for (int index = first; index < stage.tasks.size(); index += workers) {
-                if (stage.tasks.get(index).wanted) {
-                    demandInputs(stage.tasks.get(index));
-                    if (!member.alive) {
+            Homes homes = run.shape.homes().get(stage.id);
+            for (Task task : stage.wanted == 0 ? List.<Task>of() : stage.tasks) {
+                boolean wasFirst = homes.first(task.index) == place;
+                if (task.wanted && (wasFirst || homes.current(task.index) == place)) {
+                    demandInputs(task);
+                    if (wasFirst && !member.alive) {
                         demandStreamed(stage);
                     }
                 }
@@ -135,6 +139,7 @@ final class Lineage {
             return;
         }
         task.stage.lost.add(task);
+        task.stage.hasLostOutput = true;
         if (forwardConsumers(task).stream().anyMatch(consumer -> consumer.wanted && !isRunning(consumer))) {
             demand(task);
         }

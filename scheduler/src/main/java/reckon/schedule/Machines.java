@@ -60,7 +60,7 @@ final class Machines {
         for (int index = 0; index < most; index++) {
             for (String machine : names) {
                 if (index < workersOf(machine).size()) {
-                    roster.add(new Peer(workersOf(machine).get(index).address, machine));
+                    roster.add(workersOf(machine).get(index).peer(0));
                 }
             }
         }

@@ -2,6 +2,7 @@ package reckon.schedule;
 
 import java.util.List;
 import reckon.exchange.WorkerCore;
+import reckon.protocol.RunShape.Peer;
 import reckon.protocol.WorkerInfo;
 import reckon.schedule.policy.Heartbeats;
 import reckon.schedule.policy.Speed;
@@ -44,6 +45,10 @@ final class Member {
     Member(String address) {
         this.address = address;
         this.info = new WorkerInfo(address, address, address, 0, 0, 0, 0, "");
+    }
+
+    Peer peer(long life) {
+        return new Peer(address, info.machine(), life);
     }
 
     boolean takesOrders() {

@@ -74,7 +74,7 @@ final class Placement {
                 }
             }
         }
-        Member home = run.members.alive(run.homes.current(task.stage.id, task.index));
+        Member home = run.members.alive(run.homeOf(task));
         return home != null && suits(task, home) ? home : leastBusy(task, run.members.all().stream());
     }
 
@@ -207,6 +207,18 @@ final class Placement {
                 .filter(attempt -> attempt.task.equals(task) && !attempt.note.isEmpty())
                 .map(attempt -> attempt.note)
                 .reduce("its output was lost each time", (_, later) -> later);
+    }
+
+    /** The run has more workers than the queues were made for. */
+    void requeue() {
+        sources.reshaped();
+        List<Task> queued = run.stages.stream()
+                .flatMap(stage -> stage.tasks.stream())
+                .filter(task -> task.queuedAt != null)
+                .toList();
+        queued.forEach(backlog::remove);
+        run.rankStages();
+        queued.forEach(this::queue);
     }
 
     void workerCame() {

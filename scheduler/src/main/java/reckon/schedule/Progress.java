@@ -49,6 +49,7 @@ final class Progress {
         for (StageState stage : run.stages) {
             if (!stage.open && stage.shape.inputs().stream().allMatch(this::isReadable)) {
                 stage.open = true;
+                stage.openedShape = run.shape.id();
                 stage.tasks.forEach(lineage::consider);
             }
         }

@@ -8,9 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import reckon.plan.ReckonException.Kind;
-import reckon.protocol.Order;
 import reckon.protocol.Report;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Exclusions.Reason;
@@ -19,8 +17,6 @@ import reckon.schedule.policy.Retries;
 
 /** Carries out what the policies make of a failure: another attempt, a worker's exclusion, or the end of the run. */
 final class Recovery {
-    /** An announcement is a message to every worker, so a run of losses must not make one in each tick. */
-    private static final int ANNOUNCED_A_MILLISECOND = 4;
 
     /** Half of a task's attempts. One that has met so many will find no better link. */
     private static final int MOST_SLOW_LINKS = 12;
@@ -33,8 +29,7 @@ final class Recovery {
     private final Set<Member> starved = new LinkedHashSet<>();
     private final List<Retry> retries = new ArrayList<>();
     private final Map<Task, String> throttled = new LinkedHashMap<>();
-    private Set<String> announced = Set.of();
-    private long nextAnnouncementMillis;
+
     private String diskFullCause = "";
 
     Recovery(Run run, Lineage lineage) {
@@ -215,7 +210,6 @@ final class Recovery {
         if (!run.exclusions.isExcluded(member)) {
             run.avoided.remove(member.address);
         }
-        run.members.send(member, new Order.Avoid(run.name, List.copyOf(announced)));
     }
 
     void tick() {
@@ -234,12 +228,6 @@ final class Recovery {
             links.forget(member.address);
             // Its inventory brings back its place and its output.
             run.members.invite(member.address, run.now);
-        }
-        // At most once a tick, so that all the workers of a machine make one announcement.
-        if (run.now >= nextAnnouncementMillis && !announced.equals(run.avoided)) {
-            nextAnnouncementMillis = run.now + run.members.aliveCount() / ANNOUNCED_A_MILLISECOND;
-            announced = new TreeSet<>(run.avoided);
-            run.members.broadcast(new Order.Avoid(run.name, List.copyOf(announced)));
         }
     }
 

@@ -66,7 +66,9 @@ final class Results {
 
     private void count(Task task, Result result) {
         task.result = result;
-        task.stage.finished++;
+        if (task.stage.finished++ == 0) {
+            task.stage.firstOutputShape = run.shape.id();
+        }
         task.stage.inputRows += result.report().inputRows();
         result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
     }

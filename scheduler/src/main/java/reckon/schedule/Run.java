@@ -11,10 +11,10 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;
-import reckon.protocol.Homes;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape;
 import reckon.protocol.RunShape.EdgeShape;
+import reckon.protocol.Topology;
 import reckon.schedule.AttemptView.State;
 import reckon.schedule.policy.Exclusions;
 
@@ -32,13 +32,13 @@ final class Run {
 
     final RunRequest request;
     final String name;
-    final RunShape shape;
+
     final Membership members;
     final Effects effects;
     final List<StageState> stages = new ArrayList<>();
     final SortedSet<String> avoided = new TreeSet<>();
     final Exclusions<Member> exclusions = new Exclusions<>();
-    final Homes homes;
+    final Roster roster;
     final Tallies tallies;
     /** The bytes of the accepted attempts' blocks, by edge. */
     final long[] edgeBytes;
@@ -47,20 +47,22 @@ final class Run {
     final Set<Attempt> live = new LinkedHashSet<>();
     private final Map<Member, Share> shares = new LinkedHashMap<>();
 
+    RunShape shape;
     long now;
     long shuffledBytes;
     int rounds;
     /** It has finished, failed or asked for a restart, and only waits to be ended. */
     boolean over;
 
-    Run(RunRequest request, RunShape shape, Membership members, Effects effects, long now) {
+    Run(RunRequest request, RunShape shape, Topology topology, Membership members, Effects effects, long now) {
         this.request = request;
         this.name = request.name();
         this.shape = shape;
         this.members = members;
         this.effects = effects;
         this.now = now;
-        this.homes = new Homes(shape, avoided);
+        this.roster = new Roster(this, topology);
+        avoided.addAll(shape.avoided());
         this.tallies = new Tallies(this);
         this.edgeBytes = new long[shape.edges().size()];
         for (Stage stage : request.plan().stages()) {
@@ -74,8 +76,8 @@ final class Run {
         rankStages();
     }
 
-    /** The stage with the longest chain behind it goes first, and of equals the smaller. */
-    private void rankStages() {
+    /** The stage with the longest chain behind it goes first, and of equals the smaller. No task may be queued. */
+    void rankStages() {
         double[] followingSeconds = new double[stages.size()];
         for (StageState stage : stages.reversed()) {
             double seconds = HOP_SECONDS
@@ -109,6 +111,10 @@ final class Run {
         return stages.get(stage).tasks.get(index);
     }
 
+    String homeOf(Task task) {
+        return shape.home(task.stage.id, task.index).address();
+    }
+
     Share share(Member member) {
         return shares.computeIfAbsent(member, _ -> new Share());
     }
@@ -125,6 +131,7 @@ final class Run {
     /** Makes a new attempt live, or one that was given up for lost. */
     void open(Attempt attempt) {
         attempts.put(attempt.id, attempt);
+        attempt.task.stage.begun = true;
         attempt.state = attempt.startedMillis < 0 ? State.WAITING : State.RUNNING;
         attempt.endedMillis = -1;
         attempt.note = "";

@@ -78,8 +78,13 @@ final class RunDriver {
     }
 
     void attached(Member member, Report.@Nullable Holding holding) {
-        if (holding == null || holding.shapeId() != run.shape.id()) {
-            run.members.send(member, begin);
+        if (holding == null) {
+            sendPlan(member);
+        } else if (holding.shapeId() != run.shape.id()) {
+            run.members.send(member, new Order.Adopt(run.name, run.shape));
+        }
+        if (holding == null || run.shape.placeOf(member.address) < 0) {
+            run.roster.join(member);
         }
         run.tallies.found(holding == null ? null : holding.tally());
         recovery.returned(member);
@@ -96,17 +101,21 @@ final class RunDriver {
         }
     }
 
+    private void sendPlan(Member member) {
+        run.members.send(member, new Order.Begin(run.shape, begin.work()));
+    }
+
     void lost(Member member, String cause) {
         recovery.lost(member, cause);
-        int place = run.shape.placeOf(member.address);
+        int place = begin.shape().placeOf(member.address);
         if (place >= 0 && run.now - begunMillis < RELAY_MILLIS) {
-            relay(new RelayTree(run.shape.roster(), 0).below(place, run.avoided));
+            relay(new RelayTree(begin.shape().roster(), 0).below(place, run.avoided));
         }
     }
 
     void reported(Member member, Report.InRun report) {
         switch (report) {
-            case Report.NeedPlan _ -> run.members.send(member, begin);
+            case Report.NeedPlan _ -> sendPlan(member);
             case Report.Shape _ -> {}
             case Report.Finished finished -> finished(member, finished);
             case Report.DiskFull full -> recovery.diskFull(member, full.cause());
@@ -182,6 +191,9 @@ final class RunDriver {
             return;
         }
         recovery.tick();
+        if (run.roster.announceIfDue()) {
+            placement.requeue();
+        }
         run.tallies.tick();
         placement.retryParked();
         Task choice = lineage.choiceLostForGood();

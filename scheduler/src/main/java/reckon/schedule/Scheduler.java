@@ -262,7 +262,7 @@ public final class Scheduler {
     }
 
     private RunDriver begin(RunRequest request, RunShape shape) {
-        var driver = new RunDriver(new Run(request, shape, members, effects, now));
+        var driver = new RunDriver(new Run(request, shape, topology, members, effects, now));
         pending.remove(request.name());
         runs.put(request.name(), driver);
         return driver;

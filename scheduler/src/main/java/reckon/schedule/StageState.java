@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Stage;
+import reckon.protocol.RunShape.Phase;
 import reckon.protocol.RunShape.StageShape;
 import reckon.schedule.policy.StageTimes;
 import reckon.schedule.policy.StoreLoad;
@@ -25,6 +26,17 @@ final class StageState {
     int rank;
     /** Its producers have finished, but for those of forward edges, which each task awaits alone. */
     boolean open;
+
+    boolean begun;
+
+    /** The id of the run's shape when it opened. Later homes are not sent its input. */
+    long openedShape;
+
+    /** The same when its first task finished. Later workers are not sent all of its broadcasts. */
+    long firstOutputShape;
+
+    /** A task has lost its output, and perhaps before all of it was pushed. */
+    boolean hasLostOutput;
 
     // The items of rounds that name it. An accepted one also counts as proposed.
     int items;
@@ -53,6 +65,10 @@ final class StageState {
         this.shape = shape;
         this.times = new StageTimes(1000 * stage.taskSeconds());
         this.wanted = stage.tasks();
+    }
+
+    Phase phase() {
+        return !open ? Phase.CLOSED : begun || finished > 0 ? Phase.BEGUN : Phase.OPEN;
     }
 
     boolean isComplete() {

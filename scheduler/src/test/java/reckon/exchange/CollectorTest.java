@@ -58,7 +58,7 @@ class CollectorTest {
         worker.order(new Order.Assign("run", 1, 0, 2, 0, true, List.of()));
         worker.core.finished(worker.jobs.getFirst(), new TaskReport(0, List.of(), List.of(), List.of()), 1, 0);
         assertThat(worker.sent).containsExactly(new Sent("a", List.of(2)));
-        worker.order(new Order.Avoid("run", List.of("a")));
+        worker.avoid("a");
         worker.pass(1_000);
         assertThat(worker.sent).contains(new Sent("b", List.of(2)));
     }

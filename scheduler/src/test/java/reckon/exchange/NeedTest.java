@@ -46,7 +46,7 @@ class NeedTest implements WorkerEffects {
         var inbox = new Inbox(run, (_, _) -> {});
         var outbox = new Outbox(run);
         var routes = new Routes(run, inbox, outbox);
-        var outputs = new Outputs(run, inbox, routes, new Broadcasts(run, inbox, outbox));
+        var outputs = new Outputs(run, inbox, routes);
         var need = new Need(
                 1, new Order.Input(0, 0, null), inbox.slot(0, 0), run, new Need.Sources(inbox, outputs, routes));
         for (int holder = 1; holder < WORKERS; holder++) {

@@ -51,11 +51,25 @@ final class ScriptedWorker implements WorkerEffects {
 
     long nowMillis;
     private long orders;
+    private final RunShape shape;
 
     ScriptedWorker(RunShape shape, int slots) {
+        this.shape = shape;
         core = new WorkerCore(new WorkerInfo("w", "a", "self", slots, 1, 0, 0, ""), List.of("leader"), 0, this);
         core.receive(new Message.Invite("leader", 1, 1, new Order.Pulse(100, 850)), List.of(), 0);
         order(new Order.Begin(shape, new byte[0]));
+    }
+
+    void avoid(String address) {
+        order(new Order.Reshape(
+                "run",
+                shape.id(),
+                shape.id() + 1,
+                List.of(),
+                List.of(address),
+                shape.phases(),
+                shape.edges(),
+                shape.topology()));
     }
 
     void order(Order order) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -26,14 +27,43 @@ class PlacementByRosterTest {
                 Topology.FLAT);
     }
 
+    private static Homes among(Homes homes, int... places) {
+        var present = new BitSet();
+        IntStream.of(places).forEach(present::set);
+        return homes.sharedAmong(present);
+    }
+
+    private static List<String> moves(Homes from, Homes to) {
+        return IntStream.range(0, from.tasks())
+                .filter(task -> from.current(task) != to.current(task))
+                .mapToObj(task -> from.current(task) + " to " + to.current(task))
+                .toList();
+    }
+
     @Test
     void onlyTheTasksOfAnAvoidedWorkerMoveAndEachToAnotherWorker() {
-        var homes = new Homes(shape(5, 20), Set.of("w3"));
-        List<String> moved = IntStream.range(0, 20)
-                .filter(task -> !homes.current(0, task).equals(homes.first(0, task)))
-                .mapToObj(task -> task + " " + homes.first(0, task) + " " + homes.current(0, task))
-                .toList();
-        assertThat(moved).containsExactly("1 w3 w4", "6 w3 w0", "11 w3 w1", "16 w3 w2");
+        Homes homes = Homes.inTurn(20, 2, 5);
+        assertThat(moves(homes, among(homes, 0, 1, 2, 4)))
+                .containsExactlyInAnyOrder("3 to 0", "3 to 1", "3 to 2", "3 to 4");
+    }
+
+    @Test
+    void aWorkerThatReturnsGetsItsOwnTasksBackAndSoDoesItsReplacement() {
+        Homes homes = Homes.inTurn(20, 2, 5);
+        Homes without = among(homes, 0, 1, 2, 4);
+        assertThat(moves(homes, among(without, 0, 1, 2, 3, 4))).isEmpty();
+        assertThat(moves(homes, among(without, 0, 1, 2, 4, 5))).hasSize(4).containsOnly("3 to 5");
+    }
+
+    @Test
+    void aNewcomerTakesItsShareAndNothingElseMoves() {
+        Homes homes = Homes.inTurn(60, 2, 1);
+        for (int workers = 2; workers <= 6; workers++) {
+            Homes next = among(homes, IntStream.range(0, workers).toArray());
+            String newcomer = " to " + (workers - 1);
+            assertThat(moves(homes, next)).hasSize(60 / workers).allMatch(move -> move.endsWith(newcomer));
+            homes = next;
+        }
     }
 
     @Test

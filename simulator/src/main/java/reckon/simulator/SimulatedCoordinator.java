@@ -196,6 +196,11 @@ final class SimulatedCoordinator extends Node {
         }
 
         @Override
+        public void note(String text) {
+            simulation.log.accept(text);
+        }
+
+        @Override
         public void handOver(String reason) {
             after(0, () -> {
                 if (simulation.consensus.term() == term) {

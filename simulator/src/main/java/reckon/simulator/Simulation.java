@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class Simulation {
     Function<Job, @Nullable ReckonException> taskFailure = _ -> null;
     BiFunction<SimulatedWorker, Job, Upload> upload = (_, _) -> Upload.PROMPT;
     BiFunction<SimulatedWorker, FoldStep, SimulatedFolds.Fate> foldFate = (_, _) -> SimulatedFolds.Fate.ROOM;
+    Consumer<String> log = _ -> {};
     double rejectedShare;
     /** Of every run, or 0. The scheduler only has to know that there is one, and nothing here enforces it. */
     long deadlineMillis;

@@ -39,8 +39,8 @@ class ExclusionTest {
             if (packet.message() instanceof Message.Invite) {
                 lost.add(to.address);
             } else if (packet.message() instanceof Message.FromLeader message
-                    && message.order() instanceof Order.Avoid avoid) {
-                avoid.addresses().stream()
+                    && message.order() instanceof Order.Reshape change) {
+                change.avoided().stream()
                         .filter(address -> !lost.contains(address))
                         .forEach(avoided::add);
             }
