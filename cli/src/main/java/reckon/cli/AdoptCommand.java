@@ -18,6 +18,7 @@ import reckon.api.ApiJson;
 import reckon.api.IndexRequests;
 import reckon.api.PipelineRequest;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "adopt",
@@ -60,6 +61,13 @@ final class AdoptCommand implements Callable<Integer> {
     @Option(names = "--time-zone", paramLabel = "ZONE", description = "As for run.")
     String timeZone = "UTC";
 
+    @Option(names = "--expect", paramLabel = "LIST", description = "As for run.")
+    @Nullable
+    Path expect;
+
+    @Option(names = "--input-on-workers", description = "As for run. Needs --expect.")
+    boolean inputOnWorkers;
+
     @Mixin
     ClusterOptions cluster;
 
@@ -68,19 +76,16 @@ final class AdoptCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PipelineRequest pipeline = ApiJson.MAPPER.convertValue(
-                Map.of(
-                        "file",
-                        file.toString(),
-                        "sql",
-                        PipelineFile.textOf(file),
-                        "input",
-                        input == null ? "" : PipelineFile.absolute(input),
-                        "variables",
-                        variables,
-                        "time_zone",
-                        timeZone),
-                PipelineRequest.class);
+        ObjectNode fields = ApiJson.MAPPER
+                .createObjectNode()
+                .put("file", file.toString())
+                .put("sql", PipelineFile.textOf(file))
+                .put("input", input == null ? "" : PipelineFile.absolute(input))
+                .put("input_on_workers", inputOnWorkers)
+                .put("time_zone", timeZone)
+                .putPOJO("variables", variables)
+                .putPOJO("expect", expect == null ? null : ExpectedList.read(expect));
+        PipelineRequest pipeline = ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
         IndexRequests.Adopt request = new IndexRequests.Adopt(pipeline, index, run, from, skip);
         JsonNode outcome = cluster.with(ClusterOptions.PATIENCE, client -> client.post("/v1/indexes/adopt", request));
         printer.print(outcome, () -> describe(outcome));

@@ -132,7 +132,14 @@ final class Task implements AutoCloseable {
 
     TaskReport report(List<TaskReport.Sent> sent) {
         return new TaskReport(
-                scanners.keySet().stream().mapToLong(Scanner::inputRows).sum(),
+                scanners.entrySet().stream()
+                        .filter(scan -> !attempt.plan()
+                                .sources()
+                                .get(scan.getValue())
+                                .spec()
+                                .readsClaims())
+                        .mapToLong(scan -> scan.getKey().inputRows())
+                        .sum(),
                 List.copyOf(sent),
                 List.of(),
                 numberings.stream()

@@ -24,6 +24,7 @@ import reckon.plan.Retention;
 import reckon.plan.RunProfile;
 import reckon.plan.Source.PinnedFile;
 import reckon.plan.index.Amendment;
+import reckon.plan.index.IndexHistory.Held;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.IndexUse;
 import reckon.plan.index.UniqueIndex;
@@ -50,6 +51,7 @@ final class AdoptionRequest {
     private final List<String> names;
     private final PublishedRuns before;
     private final @Nullable Run only;
+    private final List<String> warnings = new ArrayList<>();
 
     AdoptionRequest(ClaimBuilder builder, IndexRequests.Adopt wish) {
         this.services = builder.services();
@@ -71,26 +73,31 @@ final class AdoptionRequest {
     }
 
     Outcome perform() {
-        boolean fromInput = only != null && wish.from() == null && !wish.skip();
         Optional<Billing> billing = Optional.of(request)
                 .filter(_ -> !request.input().isEmpty())
                 .map(_ -> builder.admission()
                         .withPlanning(request, Instant.now(), planning -> new Billing(request, planning)));
         RunProfile profile = billing.map(bound -> bound.profile("")).orElseGet(this::profileOfText);
-        List<String> warnings = List.of();
         if (wish.skip()) {
             skip(profile);
         } else if (wish.from() != null) {
-            warnings = fromTables(wish.from(), profile, billing);
-        } else if (fromInput) {
-            warnings = fromInput(Objects.requireNonNull(only));
+            warnings.addAll(fromTables(wish.from(), profile, billing));
+        } else if (only != null) {
+            fromInput(only);
         } else if (billing.isPresent()) {
-            warnings = builder.adoptExact(billing.get(), profile, names::contains);
+            warnings.addAll(builder.adoptExact(billing.get(), profile, names::contains));
         }
         Indexes after = services.majority().read(LedgerView::published).indexes();
         Outcome outcome = new Outcome(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), warnings);
         for (String name : names) {
             List<Indexes.Entry> former = before.indexes().entriesOf(name);
+            Lists.filter(
+                            after.entriesOf(name),
+                            entry -> !former.contains(entry)
+                                    && entry.claims() != null
+                                    && entry.claims().count() == 0)
+                    .forEach(entry -> warnings.add("Run '%s' has no key in %s, so none of its rows is protected."
+                            .formatted(entry.run().key(), name)));
             outcome.adopted.put(
                     name,
                     keysOf(
@@ -153,16 +160,16 @@ final class AdoptionRequest {
                         typesAreOpen ? List.of() : before.indexes().columnsOf(name)));
         List<Run> runs = only == null
                 ? Lists.filter(before.indexes().lacking(profile, name), run -> run.retention() == Retention.KEPT)
-                : List.of(only);
+                : Lists.filter(List.of(only), run -> !keepsItsClaims(run, name));
         return builder.adopt(target, Lists.map(runs, run -> builder.ofTables(run, query)), request);
     }
 
-    private List<String> fromInput(Run run) {
+    private void fromInput(Run run) {
         Instant admitted = Instant.ofEpochMilli(run.admittedAtMillis());
         requireItsVariables(run);
         Pipeline pipeline = builder.bind(request, admitted);
-        List<String> warnings = new ArrayList<>();
-        for (UniqueIndex index : Lists.filter(pipeline.indexes(), each -> names.contains(each.name()))) {
+        for (UniqueIndex index : Lists.filter(
+                pipeline.indexes(), each -> names.contains(each.name()) && !keepsItsClaims(run, each.name()))) {
             if (index.constantKeys() != null && pipeline.claimed().isEmpty()) {
                 builder.publisher().amend(List.of(new Amendment.Adopted(run.key(), index.claims())));
                 continue;
@@ -177,7 +184,18 @@ final class AdoptionRequest {
                     List.of(AdoptionSql.ofInput(run.key(), request.file(), request.sql(), index.name(), admitted)),
                     request));
         }
-        return warnings;
+    }
+
+    /** What a run has claimed itself is exact, so nothing takes its place until it is lost or forgotten. */
+    private boolean keepsItsClaims(Run run, String index) {
+        boolean keeps = before.indexes().entriesOf(index).stream()
+                .filter(entry -> entry.run().equals(run) && entry.origin() == Indexes.Origin.DECLARED)
+                .anyMatch(entry ->
+                        StandingClaims.areWhole(services, new Held(run.key(), Objects.requireNonNull(entry.claims()))));
+        if (keeps) {
+            warnings.add("Run '%s' keeps its own claims in %s, which are whole.".formatted(run.key(), index));
+        }
+        return keeps;
     }
 
     private void requireItsVariables(Run run) {

@@ -31,6 +31,7 @@ import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 import reckon.sql.AdoptionSql;
 import reckon.sql.AdoptionSql.Keys;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Builds the claims of earlier runs and records their adoption. The workers compute them in a run of its own, which
@@ -102,22 +103,22 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
         return build(target, typed, request);
     }
 
-    private static PipelineRequest like(PipelineRequest request, String key, String file, String sql) {
-        return ApiJson.MAPPER.convertValue(
-                Map.of(
-                        "key",
-                        key,
+    /** With the request's variables and zone, and with its input if the keys are computed from that. */
+    private static PipelineRequest requestFor(String key, List<Keys> runs, Target target, PipelineRequest request) {
+        ObjectNode fields = ApiJson.MAPPER
+                .createObjectNode()
+                .put("key", key)
+                .put(
                         "file",
-                        file,
-                        "sql",
-                        sql,
-                        "input",
-                        request.input().isEmpty() ? "/" : request.input(),
-                        "variables",
-                        request.variables(),
-                        "time_zone",
-                        request.timeZone()),
-                PipelineRequest.class);
+                        "the keys of " + (runs.size() == 1 ? runs.getFirst().run() : "earlier runs"))
+                .put("sql", AdoptionSql.pipeline(runs, target.names))
+                .put("input", "/")
+                .put("max_rejects", Long.MAX_VALUE);
+        List<String> kept = runs.getFirst().preamble().isEmpty()
+                ? List.of("variables", "time_zone")
+                : List.of("variables", "time_zone", "input", "input_on_workers", "expect", "expect_files");
+        fields.setAll(ApiJson.MAPPER.<ObjectNode>valueToTree(request).retain(kept));
+        return ApiJson.MAPPER.convertValue(fields, PipelineRequest.class);
     }
 
     Pipeline bind(PipelineRequest request, Instant now) {
@@ -125,9 +126,8 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
     }
 
     private List<KeyColumn> columnsOf(Keys keys, Target target, PipelineRequest request) {
-        String sql = AdoptionSql.pipeline(List.of(keys), target.names);
         Pipeline.Step table = Lists.filter(
-                        bind(like(request, PREFIX, "the keys of '" + keys.run() + "'", sql), Instant.now())
+                        bind(requestFor(PREFIX, List.of(keys), target, request), Instant.now())
                                 .steps(),
                         step -> step.name().equals(AdoptionSql.tableOf(0)))
                 .getFirst();
@@ -155,9 +155,8 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
     private Optional<String> buildAtOnce(
             Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
         String key = PREFIX + UUID.randomUUID();
-        String sql = AdoptionSql.pipeline(Lists.map(runs, Map.Entry::getKey), target.names);
         Run run = await(
-                admission.admit(like(request, key, "the adoption into " + target.index, sql), key),
+                admission.admit(requestFor(key, Lists.map(runs, Map.Entry::getKey), target, request), key),
                 now -> !now.state().isUndecided() && now.state() != Run.State.COMMITTED);
         if (run.state() != Run.State.PUBLISHED) {
             throw new ReckonException(

@@ -8,6 +8,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import reckon.input.PublishedFile;
 import reckon.plan.Lists;
+import reckon.plan.ReckonException;
 import reckon.plan.SourceSpec;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.index.Claims;
@@ -38,14 +39,32 @@ public final class StandingClaims {
         return byGlob.keySet().containsAll(spec.globs())
                 ? spec.globs().stream()
                         .map(glob -> Objects.requireNonNull(byGlob.get(glob)))
-                        .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::filesOf))
+                        .gather(Gatherers.mapConcurrent(
+                                PARALLEL_READS,
+                                held -> filesOf(published.warehouse().claims(), held)))
                         .flatMap(List::stream)
                         .toList()
                 : published.filesOf(spec);
     }
 
-    private List<PublishedFile> filesOf(Held held) {
-        ClaimFiles store = published.warehouse().claims();
+    /** It reads all of their bytes. */
+    static boolean areWhole(Services services, Held held) {
+        try {
+            if (held.claims().folder() != null) {
+                PublishedFile.confirm(
+                        services.warehouseAddress(),
+                        filesOf(services.warehouse().claims(), held));
+            }
+            return true;
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static List<PublishedFile> filesOf(ClaimFiles store, Held held) {
         String folder = Objects.requireNonNull(held.claims().folder());
         List<OutputFile> files = store.filesIn(folder)
                 .filter(listed -> Claims.rowsIn(listed) == held.claims().count())

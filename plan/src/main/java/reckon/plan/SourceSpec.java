@@ -3,6 +3,7 @@ package reckon.plan;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import reckon.plan.index.Claims;
 
 /**
  * A call of read_parquet or read_csv, with its arguments evaluated.
@@ -14,6 +15,11 @@ import java.util.TreeMap;
 public record SourceSpec(Format format, List<String> globs, SortedMap<String, String> options, boolean published) {
     /** The option of a read_csv that gives not its rows, but those that store_rejects leaves out of them. */
     public static final String REJECTS = "reject_errors";
+
+    /** Whether it reads the keys of a unique index, and no table. */
+    public boolean readsClaims() {
+        return published && globs.stream().anyMatch(glob -> glob.startsWith(Claims.ROOT));
+    }
 
     public boolean listsRejects() {
         return format == Format.CSV && options.containsKey(REJECTS);

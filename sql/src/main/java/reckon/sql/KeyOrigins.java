@@ -49,13 +49,13 @@ final class KeyOrigins {
         if (!constantSteps.contains(step)) {
             return null;
         }
-        String query = "SELECT unnest([%s]) FROM (FROM (%s) LIMIT %d)"
-                .formatted(
-                        Sql.commas(keys, key -> IndexStatement.text(Sql.name(key), key.type())),
-                        select(step),
-                        MOST_CONSTANT_KEYS + 1);
         List<String> values = new ArrayList<>();
         try {
+            String query = "SELECT unnest([%s]) FROM (FROM (%s) LIMIT %d)"
+                    .formatted(
+                            Sql.commas(keys, key -> IndexStatement.text(Sql.name(key), key.type())),
+                            select(step),
+                            MOST_CONSTANT_KEYS + 1);
             for (String value : session.column(query)) {
                 if (value == null
                         || value.length() > LONGEST_CONSTANT
@@ -71,10 +71,15 @@ final class KeyOrigins {
     }
 
     private String select(String step) {
-        return new SqlWriter(this::serve, 0)
+        String sql = new SqlWriter(this::serve, 0)
                 .select(Lists.filter(steps, each -> each.name().equals(step))
                         .getFirst()
                         .body());
+        // A step is written out for each reader, which can double the text at every level.
+        if (sql.length() > Limits.CHARACTERS) {
+            throw new Refusal("the keys take too much SQL");
+        }
+        return sql;
     }
 
     private Optional<String> serve(Rel rel) {

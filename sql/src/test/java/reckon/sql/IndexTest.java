@@ -6,12 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Pipeline;
+import reckon.plan.Source;
 import reckon.plan.Type;
+import reckon.plan.index.Claims;
+import reckon.plan.index.Histories;
+import reckon.plan.index.IndexHistory;
+import reckon.plan.index.IndexHistory.Held;
+import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
 
@@ -60,6 +69,46 @@ class IndexTest {
 
         assertThat(pipeline.indexes().getFirst().constantKeys()).isNull();
         assertThat(pipeline.steps()).extracting(Pipeline.Step::name).contains(".claims-i", "check of index i");
+    }
+
+    @Test
+    void aChainThatDoublesAtEachStepIsLeftToTheWorkers() {
+        String views = IntStream.range(0, 40)
+                .mapToObj(i -> "CREATE VIEW v%d AS FROM v%d UNION FROM v%2$d;".formatted(i + 1, i))
+                .collect(Collectors.joining());
+
+        assertThat(bind("CREATE VIEW v0 AS SELECT 1 AS k;" + views + onQuery("FROM v40"), "UTC")
+                        .indexes()
+                        .getFirst()
+                        .constantKeys())
+                .isNull();
+    }
+
+    @Test
+    void yearsOfNightsAreOneSource() {
+        List<KeyColumn> columns = List.of(new KeyColumn("k", Type.BIGINT));
+        List<Held> nights = IntStream.range(0, 5000)
+                .mapToObj(i -> new Held(
+                        "night-" + i,
+                        i % 2 == 0
+                                ? new Claims("i", columns, null, "i/id=" + i, 1)
+                                : new Claims("i", columns, List.of(List.of("" + i)), null, 1)))
+                .toList();
+        Histories histories =
+                new Histories(name -> new IndexHistory(name, columns, nights, null, List.of()), Waivers.NONE);
+        List<Source.Field> fields =
+                List.of(new Source.Field("key_1", Type.BIGINT, 0), new Source.Field(Claims.ID, Type.BIGINT, 0));
+
+        Pipeline pipeline = Binder.bind(
+                "night.sql",
+                "CREATE TABLE t AS FROM range(9) r(k) ANTI JOIN claimed('i') USING (k); CREATE UNIQUE INDEX i ON t (k)",
+                new BindSettings(Map.of(), Instant.EPOCH, "UTC", histories),
+                spec -> new Source(
+                        spec, fields, List.of(new Source.PinnedFile("keys", 1, "", 1, 1, List.of())), new TreeMap<>()));
+
+        assertThat(pipeline.sources())
+                .singleElement()
+                .satisfies(source -> assertThat(source.spec().globs()).hasSize(2500));
     }
 
     @Test

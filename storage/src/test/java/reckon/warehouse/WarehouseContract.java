@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.plan.Lists;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
@@ -20,6 +21,7 @@ import reckon.plan.RunFate;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.index.Claims;
 
 /** What every kind of warehouse promises. */
 abstract class WarehouseContract {
@@ -80,6 +82,27 @@ abstract class WarehouseContract {
         assertThat(warehouse().receipts()).containsExactlyInAnyOrder(retired, deletedByHand);
         assertThat(warehouse().find("night")).isEmpty();
         assertThat(staged()).isEmpty();
+    }
+
+    @Test
+    void claimsAreNoTableAndOutliveTheirRunUntilTheyAreDeleted() throws IOException {
+        Publication tables = stageRun("run-1", "night");
+        List<OutputFile> keys = List.of(stage(staging("run-1"), Claims.tableOf("ids"), "keys"));
+        Publication run = new Publication(tables.receipt(), Lists.join(tables.files(), keys));
+        String folder = Claims.folderOf(keys);
+
+        warehouse().publish(run);
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        warehouse().publish(run);
+
+        assertThat(warehouse().find("night").orElseThrow().files()).hasSameSizeAs(tables.files());
+        warehouse().retire(run.receipt().retired());
+        warehouse().collect(_ -> RunFate.PUBLISHED);
+        OutputFile kept = warehouse().claims().filesIn(folder).orElseThrow().getFirst();
+        assertThat(read(kept.location())).isEqualTo("keys");
+        assertThat(kept.checksum()).isNotNull().isEqualTo(keys.getFirst().checksum());
+        warehouse().claims().delete(folder);
+        assertThat(warehouse().claims().filesIn(folder)).isEmpty();
     }
 
     @Test
