@@ -129,7 +129,8 @@ record CoordinatorApi(
                         .toList(),
                 recorded.shown(read.series(), read.runs()),
                 leader.catalog().lastKnown(),
-                warehouse(outdated.or(leader.publisher()::problem)
+                warehouse(leader.publisher()
+                        .problem()
                         .or(() -> leader.publisher().obstacle().map("waiting for "::concat))),
                 outdated.map(_ -> leader.publisher().isBehind()
                                 ? "the ledger is behind its warehouse"

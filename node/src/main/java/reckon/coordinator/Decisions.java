@@ -188,13 +188,12 @@ final class Decisions implements AutoCloseable {
             try {
                 return publisher.writing(work);
             } catch (ReckonException e) {
-                boolean isStoresFault = e.kind() == ReckonException.Kind.THROTTLED
-                        || publisher.problem().isPresent();
+                boolean isHeld = Holds.willPass(e) || publisher.problem().isPresent();
                 if (!e.kind().isTransient()
                         || closed
                         || majority.read(view -> view.execution(active.run().id()))
                                 .isEmpty()
-                        || (!isStoresFault && System.nanoTime() - giveUp > 0)) {
+                        || (!isHeld && System.nanoTime() - giveUp > 0)) {
                     throw e;
                 }
                 if (tries == 1) {

@@ -67,10 +67,20 @@ record Holds(Services services, Publisher publisher, SchedulerHost scheduler) {
     }
 
     private boolean isHeld(PipelineRequest request, RuntimeException failure) {
-        return Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        return willPass(failure)
+                || (request.inputOnWorkers()
+                        && causesOf(failure).anyMatch(NoSuchFileException.class::isInstance)
+                        && isAMachineAway());
+    }
+
+    static boolean willPass(RuntimeException failure) {
+        return causesOf(failure)
                 .anyMatch(cause -> cause instanceof Absence
-                        || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED)
-                        || (cause instanceof NoSuchFileException && request.inputOnWorkers() && isAMachineAway()));
+                        || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED));
+    }
+
+    private static Stream<Throwable> causesOf(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 
     private boolean isAMachineAway() {
