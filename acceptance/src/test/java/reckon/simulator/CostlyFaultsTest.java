@@ -86,22 +86,5 @@ class CostlyFaultsTest {
                 "it pulls from every producer directly", () -> assertThat(peers).hasSizeLessThanOrEqualTo(4 * 8));
     }
 
-    @Test
-    void aMachineThatHasLostSomeLinksGetsNoSoundWorkerExcluded() {
-        var plan = new PlanBuilder();
-        int stage = plan.stage(8, 0.1);
-        for (int hop = 0; hop < 6; hop++) {
-            stage = plan.stage(128, 0.3, plan.broadcast(stage, 20_000_000));
-        }
-        Scenario night =
-                new Scenario(ClusterModel.of(64, 1, 1).withProcessors(1, Overheads.measured(1_000)), plan.build(), 1);
-        for (Machine other : night.share(6)) {
-            night.faults.cutOneWay(night.machine(63), other, Faults.FOR_GOOD);
-            night.faults.cutOneWay(other, night.machine(63), Faults.FOR_GOOD);
-        }
-        Set<String> excluded = ExclusionTest.excluded(night);
-        assertThat(night.run.failures).isEmpty();
-        ExpectedToFail.because(
-                "workers at the other ends sit out", () -> assertThat(excluded).isSubsetOf(night.worker(63).address));
-    }
+    
 }

@@ -175,7 +175,8 @@ final class Need {
         for (Pull pull : List.copyOf(pulls)) {
             String address = pull.source.address();
             long pieceMillis = Math.max(pull.begunMillis, inbox.pieceMillis(address));
-            if (!trim(pull)) {
+            long silentMillis = run.now() - Math.max(pull.answeredMillis, pieceMillis);
+if (!trim(pull)) {
                 pulls.remove(pull);
             } else if (pull.byRelay) {
                 pull.overdue |= quietMillis(pull.begunMillis) > run.askAgainMillis() + run.transitMillis();
@@ -184,15 +185,15 @@ final class Need {
                     pulls.remove(pull);
                     start(pull.source, false);
                 }
-            } else if (run.now() - Math.max(pull.answeredMillis, pieceMillis) > run.peerSilenceMillis()
+            } else if (silentMillis > run.peerSilenceMillis()
                     || run.now() - pieceMillis > NO_BLOCKS_MILLIS) {
                 if (pull.source.attempts().length > 0) {
                     run.reportUnheard(attempt, address);
                 }
                 abandon(pull);
-            } else if (pull.awaitsPushes || run.now() - pull.sentMillis >= run.askAgainMillis()) {
-                fetch(pull);
-            }
+            } else {
+ run.noteSilence(address, silentMillis);
+ if (pull.awaitsPushes || run.now() - pull.sentMillis >= run.askAgainMillis()) { fetch(pull); } }
         }
         askLeader();
     }

@@ -214,7 +214,8 @@ final class Outbox {
 
     void tick() {
         for (Link link : List.copyOf(links.values())) {
-            boolean isDead = quietMillis(link.address) > GIVE_UP_MILLIS && !run.isMoving(link.address);
+            run.noteSilence(link.address, quietMillis(link.address));
+boolean isDead = quietMillis(link.address) > GIVE_UP_MILLIS && !run.isMoving(link.address);
             if (link.transfers.isEmpty() || isDead) {
                 drop(link.address);
             } else if (link.flights.isEmpty()) {

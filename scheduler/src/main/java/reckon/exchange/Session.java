@@ -22,6 +22,7 @@ final class Session {
     private static final long STRANDED_UNTIL_MILLIS = 20_000;
 
     final WorkerInfo worker;
+final LinkTester links;
     private final Probes probes = new Probes();
     private final WorkerEffects effects;
     private long clockMillis;
@@ -45,6 +46,7 @@ final class Session {
         probes.learn(coordinators);
         this.effects = effects;
         this.clockMillis = clockMillis;
+this.links = new LinkTester(this, effects);
     }
 
     void setClock(long millis) {

@@ -74,7 +74,9 @@ public final class WorkerCore {
             }
             case Message.Relay relay -> relay(relay);
             case Message.Receiving(String from) -> markMoving(from);
-            case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
+            case Message.Ping ping -> effects.send(ping.from(), new Message.Pong(session.worker.address(), ping.test()));
+case Message.Pong pong -> session.links.answered(pong);
+case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
         }
         slots.fill(runs.values());
     }
@@ -153,6 +155,7 @@ public final class WorkerCore {
         session.setClock(nowMillis);
         session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
         runs.values().forEach(WorkerRun::tick);
+session.links.tick();
         early.forEach((name, waiting) -> {
             if (session.now() - waiting.askedMillis > PLAN_PATIENCE_MILLIS) {
                 waiting.askedMillis = session.now();
@@ -178,7 +181,9 @@ public final class WorkerCore {
         switch (order) {
             case Order.Pulse pulse -> session.setPace(pulse);
             case Order.Meet meet -> effects.keepConnected(meet.neighbours());
-            case Order.Begin begin -> begin(begin);
+            case Order.TestLinks test -> session.links.begin(test);
+case Order.Echo echo -> session.links.echoed(echo);
+case Order.Begin begin -> begin(begin);
             case Order.End end -> end(end.run());
             case Order.InRun inRun -> {
                 WorkerRun run = runs.get(inRun.run());

@@ -21,7 +21,13 @@ public sealed interface Order {
     /** The workers to keep connections to. Replaces the last list. */
     record Meet(List<String> neighbours) implements Order {}
 
-    /** @param work an encoded {@link Work} */
+    /** To be answered with {@link Report.LinksTested}. Replaces a test that is under way. */
+ record TestLinks(long test, List<String> peers) implements Order {}
+
+/** Answers {@link Report.Pinged}. */
+ record Echo(long test) implements Order {}
+
+/** @param work an encoded {@link Work} */
     record Begin(RunShape shape, byte[] work) implements Order {}
 
     /** Drop everything of the run. */

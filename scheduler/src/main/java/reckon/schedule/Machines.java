@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,13 +54,13 @@ final class Machines {
     }
 
     /** With the workers of one machine as far apart as they can be. */
-    List<Peer> roster() {
+    List<Peer> roster(Predicate<Member> isWelcome) {
         List<Peer> roster = new ArrayList<>();
         List<String> names = workers.keySet().stream().sorted().toList();
         int most = workers.values().stream().mapToInt(List::size).max().orElse(0);
         for (int index = 0; index < most; index++) {
             for (String machine : names) {
-                if (index < workersOf(machine).size()) {
+                if (index < workersOf(machine).size() && isWelcome.test(workersOf(machine).get(index))) {
                     roster.add(workersOf(machine).get(index).peer(0));
                 }
             }

@@ -48,7 +48,8 @@ final class Membership {
         void lost(Member member, String cause);
     }
 
-    private final String self;
+    final Links links;
+private final String self;
     private final long term;
     private final Effects effects;
     private final Listener listener;
@@ -75,6 +76,7 @@ final class Membership {
         this.term = term;
         this.effects = effects;
         this.listener = listener;
+this.links = new Links(this, effects);
     }
 
     /** Workers take only sessions with higher numbers within a term, and no attempt's id may be used twice. */
@@ -139,11 +141,13 @@ final class Membership {
         }
         member.heartbeats.heard(member.alive, now);
         member.doubted = false;
-        if (message.report() instanceof Report.Inventory inventory) {
-            attach(member, inventory, now);
-        } else {
-            listener.reported(member, message.report());
-        }
+        switch (message.report()) {
+ case Report.Inventory inventory -> attach(member, inventory, now);
+ case Report.Suspects suspects -> links.suspected(member, suspects);
+ case Report.Pinged pinged -> send(member, new Order.Echo(pinged.test()));
+case Report.LinksTested result -> links.tested(member, result, now);
+ case Report.Heartbeat _, Report.InRun _ -> listener.reported(member, message.report());
+ }
         noteLoad(member, now);
     }
 
@@ -197,6 +201,7 @@ final class Membership {
         effects.note("Lost a worker: " + cause);
         leave(member);
         invite(member, now);
+links.lost(member);
         for (Member sibling : onMachine(member.info.machine())) {
             sibling.doubted = true;
             idle.remove(sibling);
@@ -225,6 +230,7 @@ final class Membership {
                 lose(member, "worker " + member.info.id() + " went silent", now);
             }
         }
+links.tick(now);
     }
 
     /** Forgets workers that have been gone for a day. */
@@ -291,15 +297,14 @@ final class Membership {
         return id >> ATTEMPT_BITS == term;
     }
 
-    List<Peer> roster() {
-        return machines.roster();
-    }
+    /** Of a run that began now. */
+List<Peer> roster() { return machines.roster(member -> !links.isBlamed(member)); }
 
     /** The latest worker of each id. */
     List<WorkerView> views() {
         return members.values().stream()
                 .filter(member -> member.alive || member.equals(byId.get(member.info.id())))
-                .map(member -> new WorkerView(member.info, member.alive, member.load))
+                .map(member -> new WorkerView(member.info, member.alive, member.load, links.isBlamed(member) ? "excluded, since " + links.whyBlamed(member) : null))
                 .toList();
     }
 

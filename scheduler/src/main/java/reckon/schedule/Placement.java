@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -25,7 +26,8 @@ final class Placement {
     /** Tasks that no worker can run. */
     private final SequencedSet<Task> parked = new LinkedHashSet<>();
 
-    private boolean hasNewWorker;
+    private final List<Task> newlyParked = new ArrayList<>();
+private boolean hasNewWorker;
 
     Placement(Run run) {
         this.run = run;
@@ -41,6 +43,7 @@ final class Placement {
         }
         if (member == null) {
             parked.add(task);
+newlyParked.add(task);
             return;
         }
         parked.remove(task);
@@ -225,7 +228,10 @@ final class Placement {
         hasNewWorker = true;
     }
 
-    void retryParked() {
+    /** Since the last call. */
+ List<Task> newlyParked() { List<Task> tasks = Lists.filter(newlyParked, parked::contains); newlyParked.clear(); return tasks; }
+
+ void retryParked() {
         if (hasNewWorker) {
             hasNewWorker = false;
             List.copyOf(parked).forEach(this::queue);

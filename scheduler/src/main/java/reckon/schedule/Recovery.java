@@ -21,12 +21,17 @@ final class Recovery {
     /** Half of a task's attempts. One that has met so many will find no better link. */
     private static final int MOST_SLOW_LINKS = 12;
 
-    private record Retry(Task task, long atMillis) {}
+    private static final int COMPLAINTS_OF_A_BUSY_SOURCE = 3;
+
+private record Retry(Task task, long atMillis) {}
 
     private final Run run;
     private final Lineage lineage;
     private final LinkJudge links = new LinkJudge();
-    private final Set<Member> starved = new LinkedHashSet<>();
+    
+/** They lack links, but have input that no other worker has. */
+private final Set<Member> spared = new LinkedHashSet<>();
+
     private final List<Retry> retries = new ArrayList<>();
     private final Map<Task, String> throttled = new LinkedHashMap<>();
 
@@ -125,7 +130,10 @@ final class Recovery {
         }
         Member reader = attempt.member;
         int times = attempt.unheard.merge(source, 1, Integer::sum);
-        LinkJudge.Verdict verdict =
+        if (!unheard.slow() && times < COMPLAINTS_OF_A_BUSY_SOURCE && !source.equals(reader) && !run.members.links.isCut(reader, source)) {
+ // The source is busy, or else the tests will soon show which end has lost its links.
+ return; }
+ LinkJudge.Verdict verdict =
                 links.judge(new LinkJudge.Complaint(end(reader), end(source), attempt.assignedMillis, times), run.now);
         if (verdict == LinkJudge.Verdict.WAIT) {
             return;
@@ -149,24 +157,22 @@ final class Recovery {
         return new LinkJudge.End(member.address, member.info.machine(), run.exclusions.served(member));
     }
 
-    /**
-     * If a copy got the input and computed while the first attempt was still pulling it, that worker is excluded. Otherwise
-     * every later stage would wait for it again, and for the blocks that it should pass on.
-     */
-    void computed(Attempt attempt) {
-        if (attempt.copy && !run.members.areCrowded()) {
-            attempt.task.live.stream().filter(Recovery::isStarved).forEach(first -> starved.add(first.member));
-        }
-    }
+    /** Does without the workers that are blamed for cut links, and takes back those that no longer are. */
+ void followLinks() {
+   List<Member> before = run.exclusions.cutOff();
+   Set<Member> blamed = run.members.links.blamed(spared);
+   run.exclusions.setCutOff(blamed);
+   blamed.stream().filter(member -> !before.contains(member)).forEach(member -> leaveOut(member, true, "its worker lacks links"));
+   before.stream().filter(member -> member.alive && !blamed.contains(member)).forEach(member -> run.members.invite(member.address, run.now));
+ }
 
-    /** One that waits for pushes may be below a slow relay, and one without a slot may have all of its input. */
-    private static boolean isStarved(Attempt attempt) {
-        return !attempt.copy
-                && attempt.state == State.WAITING
-                && attempt.pulls
-                && !attempt.blocked
-                && !attempt.member.hasQueue();
-    }
+ /** No worker may run the task. If one that lacks links could, the other ends of its cuts sit out in its place. */
+ void spareOneFor(Task parked) {
+   run.exclusions.cutOff().stream().filter(parked::canRunOn).findFirst().ifPresent(member -> {
+      spared.add(member);
+      run.note("worker " + member.info.id() + " lacks links, but is needed for " + parked);
+   });
+ }
 
     private void excludeUnlessLast(Member member, Reason reason, String why) {
         if (run.members.all().stream().anyMatch(other -> !other.equals(member) && run.isUsable(other))) {
@@ -177,7 +183,9 @@ final class Recovery {
     private void exclude(Member member, Reason reason, String why) {
         run.exclusions.exclude(member, reason, run.now);
         run.note("worker " + member.info.id() + " is excluded for a while, since " + why);
-        boolean unreachable = reason == Reason.UNREACHABLE;
+        leaveOut(member, reason == Reason.UNREACHABLE, why); }
+
+ private void leaveOut(Member member, boolean unreachable, String why) {
         List<Attempt> given = run.share(member).live.stream()
                 .filter(attempt -> unreachable || attempt.state == State.WAITING)
                 .toList();
@@ -217,10 +225,7 @@ final class Recovery {
                 retries.stream().filter(retry -> retry.atMillis() <= run.now).toList();
         retries.removeAll(due);
         due.forEach(retry -> lineage.consider(retry.task()));
-        starved.stream()
-                .filter(run::isUsable)
-                .forEach(member -> excludeUnlessLast(member, Reason.UNFIT, "input does not reach it"));
-        starved.clear();
+        followLinks();
         if (run.exclusions.isOutOfDisk(run.members.alive())) {
             run.fail(Kind.DISK_FULL, "The disk of every worker is full; the last was " + diskFullCause);
         }

@@ -56,6 +56,7 @@ final class RunDriver {
     void beginAfresh() {
         run.members.all().forEach(member -> member.speed.fade());
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
+recovery.followLinks();
         progress.advance();
     }
 
@@ -139,7 +140,7 @@ final class RunDriver {
     }
 
     private void storing(Attempt attempt, Report.Storing storing) {
-        computed(attempt, attempt.workedMillis(run.now));
+        balancer.computed(attempt, attempt.workedMillis(run.now));
         attempt.task.stage.storeLoad.begin(run.now);
         results.storing(attempt, storing.blocks());
         for (Attempt other : List.copyOf(attempt.task.live)) {
@@ -152,10 +153,7 @@ final class RunDriver {
         }
     }
 
-    private void computed(Attempt attempt, long millis) {
-        balancer.computed(attempt, millis);
-        recovery.computed(attempt);
-    }
+    
 
     private void finished(Member member, Report.Finished finished) {
         ifLive(finished.result().attempt(), attempt -> {
@@ -166,7 +164,7 @@ final class RunDriver {
                 lateUploads.stored();
                 stage.storeLoad.stored(millis, stage.tasks.size() - stage.finished, run.now);
             } else {
-                computed(attempt, finished.result().millis());
+                balancer.computed(attempt, finished.result().millis());
             }
         });
         run.exclusions.succeeded(member);
@@ -196,6 +194,7 @@ final class RunDriver {
         }
         run.tallies.tick();
         placement.retryParked();
+placement.newlyParked().forEach(recovery::spareOneFor);
         Task choice = lineage.choiceLostForGood();
         if (choice != null && run.stop()) {
             run.effects.restart(

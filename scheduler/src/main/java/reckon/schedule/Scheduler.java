@@ -251,7 +251,7 @@ public final class Scheduler {
                         run.request.execution(),
                         Kind.TRANSIENT,
                         Standstill.gaveUp(RunSummary.WORKERS));
-            } else if (holders.isEmpty() && hasSettled() && members.aliveCount() > 0) {
+            } else if (holders.isEmpty() && hasSettled() && !members.roster().isEmpty()) {
                 begin(run.request, RunShape.of(name, members.term(), members.roster(), run.request.plan(), topology))
                         .beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {

@@ -350,7 +350,7 @@ class RecoveryTest {
         Scenario night = new Scenario(ClusterModel.of(4, 1, 1), plan.build(), 1)
                 .at(0, s -> s.faults.cutOneWay(s.machine(1), s.machine(2), Faults.FOR_GOOD))
                 .run();
-        assertThat(night.timeline()).anyMatch(attempt -> attempt.note().contains("cannot hear"));
+        assertThat(night.timeline()).anyMatch(attempt -> attempt.note().contains("lacks links"));
         assertThat(night.seconds()).isLessThan(1.5 * calm.seconds() + 5);
     }
 

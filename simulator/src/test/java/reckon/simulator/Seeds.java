@@ -9,7 +9,7 @@ import reckon.protocol.Topology;
 
 /**
  * Runs the random nights from one seed up to another, in a topology if one is named, and prints what went wrong and why
- * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming}.
+ * runs failed. With "plain" after the topology, they leave out {@link RandomStreaming} and the outages.
  */
 final class Seeds {
     private Seeds() {}
@@ -24,7 +24,8 @@ final class Seeds {
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        RandomNight night = new RandomNight(seed, topology, streams).run();
+                        var night = new RandomNight(seed, topology, streams);
+(streams ? night.withOutages() : night).run();
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {

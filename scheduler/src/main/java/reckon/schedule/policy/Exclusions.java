@@ -1,5 +1,7 @@
 package reckon.schedule.policy;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,7 +38,10 @@ public final class Exclusions<W> {
     private final Map<W, Integer> served = new HashMap<>();
     private final Map<W, Integer> failures = new HashMap<>();
 
-    private long allFullSinceMillis = -1;
+    /** These lack links, and are excluded for no set time. */
+private final Set<W> cutOff = new LinkedHashSet<>();
+
+private long allFullSinceMillis = -1;
     private int triesWhenAllFull;
 
     /** Counts a failed attempt, and returns whether the worker has had too many in a row. */
@@ -54,13 +59,17 @@ public final class Exclusions<W> {
         excluded.merge(worker, exclusion, Exclusion::and);
     }
 
-    public boolean isExcluded(W worker) {
-        return excluded.containsKey(worker);
+    public List<W> cutOff() { return List.copyOf(cutOff); }
+
+ public void setCutOff(Set<W> workers) { cutOff.clear(); cutOff.addAll(workers); }
+
+ public boolean isExcluded(W worker) {
+        return excluded.containsKey(worker) || cutOff.contains(worker);
     }
 
     public boolean isUnreachable(W worker) {
         Exclusion exclusion = excluded.get(worker);
-        return exclusion != null && exclusion.unreachable;
+        return (exclusion != null && exclusion.unreachable) || cutOff.contains(worker);
     }
 
     /** How many exclusions the worker has behind it. */

@@ -6,8 +6,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * A reader cannot hear a source, though the leader hears both. Moving the reader's task is cheap, so that comes first. If it
- * happens again one end is excluded, or every later stage would wait for the same silence.
+ * A source does not deliver to a reader, though the {@link CutGraph} blames neither: the link is very slow, or passes only
+ * small messages. Moving the reader's task is cheap, so that comes first. If it happens again one end is excluded for a
+ * while, or every later stage would wait for the same silence.
  */
 public final class LinkJudge {
     /** One end of a cut is among a few machines. If more miss more, the cluster is only slow, and moves would add work. */
