@@ -85,6 +85,4 @@ class CostlyFaultsTest {
         ExpectedToFail.because(
                 "it pulls from every producer directly", () -> assertThat(peers).hasSizeLessThanOrEqualTo(4 * 8));
     }
-
-    
 }

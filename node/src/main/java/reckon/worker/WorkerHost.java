@@ -159,7 +159,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
         return sender == Role.COORDINATOR
                 || message instanceof PeerMessage
                 || message instanceof Message.Relay
-                || message instanceof Message.Receiving || message instanceof Message.Ping || message instanceof Message.Pong;
+                || message instanceof Message.Receiving
+                || message instanceof Message.Ping
+                || message instanceof Message.Pong;
     }
 
     @Override

@@ -41,11 +41,17 @@ final class LinkTester {
         test = order.test();
         unanswered.clear();
         unanswered.addAll(order.peers());
-        answeredMillis = Long.MAX_VALUE; ping();
- session.report(new Report.Pinged(test)); }
+        answeredMillis = Long.MAX_VALUE;
+        ping();
+        session.report(new Report.Pinged(test));
+    }
 
- /** Only now does the silence of the others count, since until now it may have been this worker's own. */
- void echoed(Order.Echo echo) { if (echo.test() == test) { answeredMillis = session.now(); } }
+    /** Only now does the silence of the others count, since until now it may have been this worker's own. */
+    void echoed(Order.Echo echo) {
+        if (echo.test() == test) {
+            answeredMillis = session.now();
+        }
+    }
 
     private void ping() {
         pingedMillis = session.now();
@@ -54,7 +60,8 @@ final class LinkTester {
 
     void answered(Message.Pong pong) {
         if (pong.test() == test && unanswered.remove(pong.from())) {
-            answeredMillis = Math.max(answeredMillis, session.now()); if (unanswered.isEmpty()) {
+            answeredMillis = Math.max(answeredMillis, session.now());
+            if (unanswered.isEmpty()) {
                 end();
             }
         }
@@ -71,7 +78,9 @@ final class LinkTester {
             unreported.clear();
         }
         suspectedMillis.values().removeIf(millis -> session.now() - millis > SUSPECT_AGAIN_MILLIS);
-        if (unanswered.isEmpty() || answeredMillis == Long.MAX_VALUE) { return; }
+        if (unanswered.isEmpty() || answeredMillis == Long.MAX_VALUE) {
+            return;
+        }
         if (session.now() - answeredMillis > session.silenceMillis() + MARGIN_MILLIS) {
             end();
         } else if (session.now() - pingedMillis >= PING_AGAIN_MILLIS) {

@@ -176,7 +176,7 @@ final class Need {
             String address = pull.source.address();
             long pieceMillis = Math.max(pull.begunMillis, inbox.pieceMillis(address));
             long silentMillis = run.now() - Math.max(pull.answeredMillis, pieceMillis);
-if (!trim(pull)) {
+            if (!trim(pull)) {
                 pulls.remove(pull);
             } else if (pull.byRelay) {
                 pull.overdue |= quietMillis(pull.begunMillis) > run.askAgainMillis() + run.transitMillis();
@@ -185,15 +185,17 @@ if (!trim(pull)) {
                     pulls.remove(pull);
                     start(pull.source, false);
                 }
-            } else if (silentMillis > run.peerSilenceMillis()
-                    || run.now() - pieceMillis > NO_BLOCKS_MILLIS) {
+            } else if (silentMillis > run.peerSilenceMillis() || run.now() - pieceMillis > NO_BLOCKS_MILLIS) {
                 if (pull.source.attempts().length > 0) {
                     run.reportUnheard(attempt, address);
                 }
                 abandon(pull);
             } else {
- run.noteSilence(address, silentMillis);
- if (pull.awaitsPushes || run.now() - pull.sentMillis >= run.askAgainMillis()) { fetch(pull); } }
+                run.noteSilence(address, silentMillis);
+                if (pull.awaitsPushes || run.now() - pull.sentMillis >= run.askAgainMillis()) {
+                    fetch(pull);
+                }
+            }
         }
         askLeader();
     }

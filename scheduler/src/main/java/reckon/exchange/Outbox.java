@@ -215,7 +215,7 @@ final class Outbox {
     void tick() {
         for (Link link : List.copyOf(links.values())) {
             run.noteSilence(link.address, quietMillis(link.address));
-boolean isDead = quietMillis(link.address) > GIVE_UP_MILLIS && !run.isMoving(link.address);
+            boolean isDead = quietMillis(link.address) > GIVE_UP_MILLIS && !run.isMoving(link.address);
             if (link.transfers.isEmpty() || isDead) {
                 drop(link.address);
             } else if (link.flights.isEmpty()) {

@@ -66,11 +66,13 @@ final class RunContext {
     }
 
     /** The worker has owed an answer for so long. A suspicion costs only a test, so it comes before any complaint. */
- void noteSilence(String address, long millis) {
-   if (millis > peerSilenceMillis() - PEER_SILENCE_MILLIS && !isMoving(address)) { session.links.suspect(address); }
- }
+    void noteSilence(String address, long millis) {
+        if (millis > peerSilenceMillis() - PEER_SILENCE_MILLIS && !isMoving(address)) {
+            session.links.suspect(address);
+        }
+    }
 
- /** Tells the leader that the attempt waits for this worker in vain, or for its own disk if that is stuck. */
+    /** Tells the leader that the attempt waits for this worker in vain, or for its own disk if that is stuck. */
     void reportUnheard(long attempt, String address) {
         session.report(new Report.Unheard(name, attempt, effects.isDiskStuck() ? self : address, isMoving(address)));
     }

@@ -22,7 +22,7 @@ final class Session {
     private static final long STRANDED_UNTIL_MILLIS = 20_000;
 
     final WorkerInfo worker;
-final LinkTester links;
+    final LinkTester links;
     private final Probes probes = new Probes();
     private final WorkerEffects effects;
     private long clockMillis;
@@ -46,7 +46,7 @@ final LinkTester links;
         probes.learn(coordinators);
         this.effects = effects;
         this.clockMillis = clockMillis;
-this.links = new LinkTester(this, effects);
+        this.links = new LinkTester(this, effects);
     }
 
     void setClock(long millis) {

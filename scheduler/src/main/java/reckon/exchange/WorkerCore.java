@@ -74,9 +74,10 @@ public final class WorkerCore {
             }
             case Message.Relay relay -> relay(relay);
             case Message.Receiving(String from) -> markMoving(from);
-            case Message.Ping ping -> effects.send(ping.from(), new Message.Pong(session.worker.address(), ping.test()));
-case Message.Pong pong -> session.links.answered(pong);
-case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
+            case Message.Ping ping ->
+                effects.send(ping.from(), new Message.Pong(session.worker.address(), ping.test()));
+            case Message.Pong pong -> session.links.answered(pong);
+            case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
         }
         slots.fill(runs.values());
     }
@@ -155,7 +156,7 @@ case PeerMessage peerMessage -> receiveFromPeer(peerMessage, pages);
         session.setClock(nowMillis);
         session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
         runs.values().forEach(WorkerRun::tick);
-session.links.tick();
+        session.links.tick();
         early.forEach((name, waiting) -> {
             if (session.now() - waiting.askedMillis > PLAN_PATIENCE_MILLIS) {
                 waiting.askedMillis = session.now();
@@ -182,8 +183,8 @@ session.links.tick();
             case Order.Pulse pulse -> session.setPace(pulse);
             case Order.Meet meet -> effects.keepConnected(meet.neighbours());
             case Order.TestLinks test -> session.links.begin(test);
-case Order.Echo echo -> session.links.echoed(echo);
-case Order.Begin begin -> begin(begin);
+            case Order.Echo echo -> session.links.echoed(echo);
+            case Order.Begin begin -> begin(begin);
             case Order.End end -> end(end.run());
             case Order.InRun inRun -> {
                 WorkerRun run = runs.get(inRun.run());

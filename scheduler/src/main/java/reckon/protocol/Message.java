@@ -18,7 +18,10 @@ public sealed interface Message
                 Message.FromWorker,
                 Message.FromLeader,
                 Message.Relay,
-                Message.Receiving, Message.Ping, Message.Pong, PeerMessage {
+                Message.Receiving,
+                Message.Ping,
+                Message.Pong,
+                PeerMessage {
     /**
      * From a worker without a session, to every coordinator. Only the leader answers.
      *
@@ -43,11 +46,11 @@ public sealed interface Message
     record Relay(Order.Begin begin) implements Message {}
 
     /** From a worker that tests its links to another. It passes the blocks that are under way, and so does the answer. */
- record Ping(String from, long test) implements Message {}
+    record Ping(String from, long test) implements Message {}
 
- record Pong(String from, long test) implements Message {}
+    record Pong(String from, long test) implements Message {}
 
- /** From a worker to another whose message is slow to arrive, as often as more of it has. */
+    /** From a worker to another whose message is slow to arrive, as often as more of it has. */
     record Receiving(String from) implements Message {
         /** For how long a message arrives before this is sent, and again. */
         public static final int EVERY_MILLIS = 200;

@@ -22,12 +22,12 @@ public sealed interface Order {
     record Meet(List<String> neighbours) implements Order {}
 
     /** To be answered with {@link Report.LinksTested}. Replaces a test that is under way. */
- record TestLinks(long test, List<String> peers) implements Order {}
+    record TestLinks(long test, List<String> peers) implements Order {}
 
-/** Answers {@link Report.Pinged}. */
- record Echo(long test) implements Order {}
+    /** Answers {@link Report.Pinged}. */
+    record Echo(long test) implements Order {}
 
-/** @param work an encoded {@link Work} */
+    /** @param work an encoded {@link Work} */
     record Begin(RunShape shape, byte[] work) implements Order {}
 
     /** Drop everything of the run. */

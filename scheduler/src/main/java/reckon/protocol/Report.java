@@ -25,14 +25,14 @@ public sealed interface Report {
     record Heartbeat(List<String> runs) implements Report {}
 
     /** These have left a push or a pull unanswered. They may only be busy. */
- record Suspects(List<String> addresses) implements Report {}
+    record Suspects(List<String> addresses) implements Report {}
 
- /** Follows the pings of a test. A worker that is behind with its messages gets their answers no sooner than the echo. */
- record Pinged(long test) implements Report {}
+    /** Follows the pings of a test. A worker that is behind with its messages gets their answers no sooner than the echo. */
+    record Pinged(long test) implements Report {}
 
-record LinksTested(long test, List<String> silent) implements Report {}
+    record LinksTested(long test, List<String> silent) implements Report {}
 
- sealed interface InRun extends Report {
+    sealed interface InRun extends Report {
         String run();
     }
 

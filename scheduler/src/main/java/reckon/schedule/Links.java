@@ -54,7 +54,10 @@ final class Links {
         Test test = tests.get(member);
         if (test != null && test.number() == result.test()) {
             tests.remove(member);
-            graph.tested(member, Lists.filter(test.peers(), peer -> peer.alive), peer -> result.silent().contains(peer.address));
+            graph.tested(
+                    member,
+                    Lists.filter(test.peers(), peer -> peer.alive),
+                    peer -> result.silent().contains(peer.address));
             hasNews = true;
             if (result.silent().isEmpty() || blamed.contains(member)) {
                 pause(member, now);
@@ -64,7 +67,8 @@ final class Links {
 
     /** A worker whose links come and go stays out twice as long each time. */
     private void pause(Member member, long now) {
-        member.nextTestMillis = now + (PAUSE_MILLIS << (blamed.contains(member) ? Math.min(member.timesBlamed - 1, MOST_DOUBLINGS) : 0));
+        member.nextTestMillis = now
+                + (PAUSE_MILLIS << (blamed.contains(member) ? Math.min(member.timesBlamed - 1, MOST_DOUBLINGS) : 0));
     }
 
     void lost(Member member) {
@@ -107,11 +111,16 @@ final class Links {
 
     private void testIfDue(Member member, long now) {
         Test earlier = tests.get(member);
-        if (now < member.nextTestMillis || !member.inSession || (earlier != null && earlier.session() == member.session)) {
+        if (now < member.nextTestMillis
+                || !member.inSession
+                || (earlier != null && earlier.session() == member.session)) {
             return;
         }
         Set<Member> peers = new LinkedHashSet<>(graph.silentTo(member));
-        graph.suspectsOf(member).stream().filter(peer -> !blamed.contains(peer)).limit(MOST_SUSPECTS_A_TEST).forEach(peers::add);
+        graph.suspectsOf(member).stream()
+                .filter(peer -> !blamed.contains(peer))
+                .limit(MOST_SUSPECTS_A_TEST)
+                .forEach(peers::add);
         peers.addAll(witnessesOf(member));
         var test = new Test(members.nextAttemptId(), member.session, List.copyOf(peers));
         tests.put(member, test);
@@ -139,10 +148,15 @@ final class Links {
         return blamed.contains(member);
     }
 
-    boolean isCut(Member one, Member other) { return graph.isCut(one, other); }
+    boolean isCut(Member one, Member other) {
+        return graph.isCut(one, other);
+    }
 
     String whyBlamed(Member member) {
-        List<String> ids = graph.silentTo(member).stream().map(peer -> peer.info.id()).sorted().toList();
+        List<String> ids = graph.silentTo(member).stream()
+                .map(peer -> peer.info.id())
+                .sorted()
+                .toList();
         return "it cannot reach " + String.join(", ", ids);
     }
 }

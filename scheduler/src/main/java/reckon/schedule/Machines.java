@@ -1,12 +1,12 @@
 package reckon.schedule;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import reckon.plan.Lists;
 import reckon.protocol.RunShape.Peer;
 import reckon.schedule.policy.Heartbeats;
@@ -60,7 +60,8 @@ final class Machines {
         int most = workers.values().stream().mapToInt(List::size).max().orElse(0);
         for (int index = 0; index < most; index++) {
             for (String machine : names) {
-                if (index < workersOf(machine).size() && isWelcome.test(workersOf(machine).get(index))) {
+                if (index < workersOf(machine).size()
+                        && isWelcome.test(workersOf(machine).get(index))) {
                     roster.add(workersOf(machine).get(index).peer(0));
                 }
             }

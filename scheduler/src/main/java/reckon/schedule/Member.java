@@ -37,10 +37,10 @@ final class Member {
     int storing;
 
     long idleSinceMillis;
-long nextTestMillis;
+    long nextTestMillis;
 
-/** For its links. */
-int timesBlamed;
+    /** For its links. */
+    int timesBlamed;
 
     // Its place among the idle, which must not change while it is there.
     double idleSlowness;

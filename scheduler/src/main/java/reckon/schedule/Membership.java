@@ -49,7 +49,7 @@ final class Membership {
     }
 
     final Links links;
-private final String self;
+    private final String self;
     private final long term;
     private final Effects effects;
     private final Listener listener;
@@ -76,7 +76,7 @@ private final String self;
         this.term = term;
         this.effects = effects;
         this.listener = listener;
-this.links = new Links(this, effects);
+        this.links = new Links(this, effects);
     }
 
     /** Workers take only sessions with higher numbers within a term, and no attempt's id may be used twice. */
@@ -142,12 +142,12 @@ this.links = new Links(this, effects);
         member.heartbeats.heard(member.alive, now);
         member.doubted = false;
         switch (message.report()) {
- case Report.Inventory inventory -> attach(member, inventory, now);
- case Report.Suspects suspects -> links.suspected(member, suspects);
- case Report.Pinged pinged -> send(member, new Order.Echo(pinged.test()));
-case Report.LinksTested result -> links.tested(member, result, now);
- case Report.Heartbeat _, Report.InRun _ -> listener.reported(member, message.report());
- }
+            case Report.Inventory inventory -> attach(member, inventory, now);
+            case Report.Suspects suspects -> links.suspected(member, suspects);
+            case Report.Pinged pinged -> send(member, new Order.Echo(pinged.test()));
+            case Report.LinksTested result -> links.tested(member, result, now);
+            case Report.Heartbeat _, Report.InRun _ -> listener.reported(member, message.report());
+        }
         noteLoad(member, now);
     }
 
@@ -201,7 +201,7 @@ case Report.LinksTested result -> links.tested(member, result, now);
         effects.note("Lost a worker: " + cause);
         leave(member);
         invite(member, now);
-links.lost(member);
+        links.lost(member);
         for (Member sibling : onMachine(member.info.machine())) {
             sibling.doubted = true;
             idle.remove(sibling);
@@ -230,7 +230,7 @@ links.lost(member);
                 lose(member, "worker " + member.info.id() + " went silent", now);
             }
         }
-links.tick(now);
+        links.tick(now);
     }
 
     /** Forgets workers that have been gone for a day. */
@@ -298,13 +298,19 @@ links.tick(now);
     }
 
     /** Of a run that began now. */
-List<Peer> roster() { return machines.roster(member -> !links.isBlamed(member)); }
+    List<Peer> roster() {
+        return machines.roster(member -> !links.isBlamed(member));
+    }
 
     /** The latest worker of each id. */
     List<WorkerView> views() {
         return members.values().stream()
                 .filter(member -> member.alive || member.equals(byId.get(member.info.id())))
-                .map(member -> new WorkerView(member.info, member.alive, member.load, links.isBlamed(member) ? "excluded, since " + links.whyBlamed(member) : null))
+                .map(member -> new WorkerView(
+                        member.info,
+                        member.alive,
+                        member.load,
+                        links.isBlamed(member) ? "excluded, since " + links.whyBlamed(member) : null))
                 .toList();
     }
 

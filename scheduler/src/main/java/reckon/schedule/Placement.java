@@ -1,6 +1,5 @@
 package reckon.schedule;
 
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Order;
 import reckon.protocol.RunShape.Spread;
@@ -27,7 +27,7 @@ final class Placement {
     private final SequencedSet<Task> parked = new LinkedHashSet<>();
 
     private final List<Task> newlyParked = new ArrayList<>();
-private boolean hasNewWorker;
+    private boolean hasNewWorker;
 
     Placement(Run run) {
         this.run = run;
@@ -43,7 +43,7 @@ private boolean hasNewWorker;
         }
         if (member == null) {
             parked.add(task);
-newlyParked.add(task);
+            newlyParked.add(task);
             return;
         }
         parked.remove(task);
@@ -229,9 +229,13 @@ newlyParked.add(task);
     }
 
     /** Since the last call. */
- List<Task> newlyParked() { List<Task> tasks = Lists.filter(newlyParked, parked::contains); newlyParked.clear(); return tasks; }
+    List<Task> newlyParked() {
+        List<Task> tasks = Lists.filter(newlyParked, parked::contains);
+        newlyParked.clear();
+        return tasks;
+    }
 
- void retryParked() {
+    void retryParked() {
         if (hasNewWorker) {
             hasNewWorker = false;
             List.copyOf(parked).forEach(this::queue);

@@ -23,14 +23,14 @@ final class Recovery {
 
     private static final int COMPLAINTS_OF_A_BUSY_SOURCE = 3;
 
-private record Retry(Task task, long atMillis) {}
+    private record Retry(Task task, long atMillis) {}
 
     private final Run run;
     private final Lineage lineage;
     private final LinkJudge links = new LinkJudge();
-    
-/** They lack links, but have input that no other worker has. */
-private final Set<Member> spared = new LinkedHashSet<>();
+
+    /** They lack links, but have input that no other worker has. */
+    private final Set<Member> spared = new LinkedHashSet<>();
 
     private final List<Retry> retries = new ArrayList<>();
     private final Map<Task, String> throttled = new LinkedHashMap<>();
@@ -130,10 +130,14 @@ private final Set<Member> spared = new LinkedHashSet<>();
         }
         Member reader = attempt.member;
         int times = attempt.unheard.merge(source, 1, Integer::sum);
-        if (!unheard.slow() && times < COMPLAINTS_OF_A_BUSY_SOURCE && !source.equals(reader) && !run.members.links.isCut(reader, source)) {
- // The source is busy, or else the tests will soon show which end has lost its links.
- return; }
- LinkJudge.Verdict verdict =
+        if (!unheard.slow()
+                && times < COMPLAINTS_OF_A_BUSY_SOURCE
+                && !source.equals(reader)
+                && !run.members.links.isCut(reader, source)) {
+            // The source is busy, or else the tests will soon show which end has lost its links.
+            return;
+        }
+        LinkJudge.Verdict verdict =
                 links.judge(new LinkJudge.Complaint(end(reader), end(source), attempt.assignedMillis, times), run.now);
         if (verdict == LinkJudge.Verdict.WAIT) {
             return;
@@ -158,21 +162,25 @@ private final Set<Member> spared = new LinkedHashSet<>();
     }
 
     /** Does without the workers that are blamed for cut links, and takes back those that no longer are. */
- void followLinks() {
-   List<Member> before = run.exclusions.cutOff();
-   Set<Member> blamed = run.members.links.blamed(spared);
-   run.exclusions.setCutOff(blamed);
-   blamed.stream().filter(member -> !before.contains(member)).forEach(member -> leaveOut(member, true, "its worker lacks links"));
-   before.stream().filter(member -> member.alive && !blamed.contains(member)).forEach(member -> run.members.invite(member.address, run.now));
- }
+    void followLinks() {
+        List<Member> before = run.exclusions.cutOff();
+        Set<Member> blamed = run.members.links.blamed(spared);
+        run.exclusions.setCutOff(blamed);
+        blamed.stream()
+                .filter(member -> !before.contains(member))
+                .forEach(member -> leaveOut(member, true, "its worker lacks links"));
+        before.stream()
+                .filter(member -> member.alive && !blamed.contains(member))
+                .forEach(member -> run.members.invite(member.address, run.now));
+    }
 
- /** No worker may run the task. If one that lacks links could, the other ends of its cuts sit out in its place. */
- void spareOneFor(Task parked) {
-   run.exclusions.cutOff().stream().filter(parked::canRunOn).findFirst().ifPresent(member -> {
-      spared.add(member);
-      run.note("worker " + member.info.id() + " lacks links, but is needed for " + parked);
-   });
- }
+    /** No worker may run the task. If one that lacks links could, the other ends of its cuts sit out in its place. */
+    void spareOneFor(Task parked) {
+        run.exclusions.cutOff().stream().filter(parked::canRunOn).findFirst().ifPresent(member -> {
+            spared.add(member);
+            run.note("worker " + member.info.id() + " lacks links, but is needed for " + parked);
+        });
+    }
 
     private void excludeUnlessLast(Member member, Reason reason, String why) {
         if (run.members.all().stream().anyMatch(other -> !other.equals(member) && run.isUsable(other))) {
@@ -183,9 +191,10 @@ private final Set<Member> spared = new LinkedHashSet<>();
     private void exclude(Member member, Reason reason, String why) {
         run.exclusions.exclude(member, reason, run.now);
         run.note("worker " + member.info.id() + " is excluded for a while, since " + why);
-        leaveOut(member, reason == Reason.UNREACHABLE, why); }
+        leaveOut(member, reason == Reason.UNREACHABLE, why);
+    }
 
- private void leaveOut(Member member, boolean unreachable, String why) {
+    private void leaveOut(Member member, boolean unreachable, String why) {
         List<Attempt> given = run.share(member).live.stream()
                 .filter(attempt -> unreachable || attempt.state == State.WAITING)
                 .toList();

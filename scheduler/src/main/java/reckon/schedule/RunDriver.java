@@ -56,7 +56,7 @@ final class RunDriver {
     void beginAfresh() {
         run.members.all().forEach(member -> member.speed.fade());
         relay(new RelayTree(run.shape.roster(), 0).top(Set.of()));
-recovery.followLinks();
+        recovery.followLinks();
         progress.advance();
     }
 
@@ -153,8 +153,6 @@ recovery.followLinks();
         }
     }
 
-    
-
     private void finished(Member member, Report.Finished finished) {
         ifLive(finished.result().attempt(), attempt -> {
             if (attempt.isStoring()) {
@@ -194,7 +192,7 @@ recovery.followLinks();
         }
         run.tallies.tick();
         placement.retryParked();
-placement.newlyParked().forEach(recovery::spareOneFor);
+        placement.newlyParked().forEach(recovery::spareOneFor);
         Task choice = lineage.choiceLostForGood();
         if (choice != null && run.stop()) {
             run.effects.restart(

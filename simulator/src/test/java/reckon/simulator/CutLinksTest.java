@@ -31,9 +31,10 @@ class CutLinksTest {
 
     private static List<String> sittingOut(Scenario night) {
         List<String> machines = new ArrayList<>();
-        night.leader().schedule(scheduler -> scheduler.workers().stream()
-                .filter(view -> view.sitsOut() != null)
-                .forEach(view -> machines.add(view.worker().machine())));
+        night.leader()
+                .schedule(scheduler -> scheduler.workers().stream()
+                        .filter(view -> view.sitsOut() != null)
+                        .forEach(view -> machines.add(view.worker().machine())));
         return machines;
     }
 
@@ -82,7 +83,8 @@ class CutLinksTest {
     void aCutBetweenTwoMachinesThatBothHaveFilesOfTheirOwnDoesNotStopTheRun() {
         Scenario night = night(Topology.FLAT, 1);
         cut(night, 1, 1, Faults.FOR_GOOD);
-        assertThat(night.run().seconds()).isLessThan(night(Topology.FLAT, 1).run().seconds() + 10);
+        assertThat(night.run().seconds())
+                .isLessThan(night(Topology.FLAT, 1).run().seconds() + 10);
     }
 
     @Test
@@ -90,6 +92,7 @@ class CutLinksTest {
         Scenario night = night(Topology.FLAT, 0);
         night.simulation.network.tap = (from, _, packet) ->
                 from == night.worker(0) && packet.message() instanceof PeerMessage ? List.of() : List.of(packet);
-        assertThat(night.run().seconds()).isLessThan(night(Topology.FLAT, 0).run().seconds() + 10);
+        assertThat(night.run().seconds())
+                .isLessThan(night(Topology.FLAT, 0).run().seconds() + 10);
     }
 }

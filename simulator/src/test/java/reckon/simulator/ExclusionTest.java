@@ -73,14 +73,15 @@ class ExclusionTest {
         assertThat(night.run.failures).isEmpty();
     }
 
-    @Test void aMachineThatHasLostSomeLinksGetsNoSoundWorkerExcluded() {
- Scenario night = broadcasts(ClusterModel.of(64, 1, 1).withProcessors(1, MEASURED));
- night.faults.cutBetween(List.of(night.machine(63)), night.share(6), Faults.FOR_GOOD);
- assertThat(excluded(night)).containsExactly(night.worker(63).address);
- assertThat(night.run.failures).isEmpty();
- }
+    @Test
+    void aMachineThatHasLostSomeLinksGetsNoSoundWorkerExcluded() {
+        Scenario night = broadcasts(ClusterModel.of(64, 1, 1).withProcessors(1, MEASURED));
+        night.faults.cutBetween(List.of(night.machine(63)), night.share(6), Faults.FOR_GOOD);
+        assertThat(excluded(night)).containsExactly(night.worker(63).address);
+        assertThat(night.run.failures).isEmpty();
+    }
 
- @Test
+    @Test
     void aDeafMachineOfSeveralWorkersDoesNotHoldUpEveryStage() {
         ClusterModel cluster = ClusterModel.of(16, 4, 1);
         Scenario night = broadcasts(cluster);

@@ -1,13 +1,13 @@
 package reckon.simulator;
 
-import java.util.function.DoubleSupplier;
-import reckon.plan.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
+import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.protocol.Topology;
@@ -26,7 +26,7 @@ final class RandomNight {
     private final SplittableRandom random;
     private final @Nullable RandomStreaming streaming;
     private final SplittableRandom outages;
-private int destroyed;
+    private int destroyed;
 
     RandomNight(long seed) {
         this(seed, Topology.AUTO, false);
@@ -39,7 +39,7 @@ private int destroyed;
     /** @param streams whether to add {@link RandomStreaming} to the seed's plans and faults */
     RandomNight(long seed, Topology topology, boolean streams) {
         random = new SplittableRandom(seed);
-outages = new SplittableRandom(~seed);
+        outages = new SplittableRandom(~seed);
         int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
         var model = ClusterModel.of(machines, random.nextInt(1, 4), random.nextInt(1, 3));
         simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed);
@@ -48,31 +48,34 @@ outages = new SplittableRandom(~seed);
     }
 
     /** Adds faults that hit many machines at once. They have numbers of their own, so the seed's other faults stay. */
- RandomNight withOutages() {
-   for (int outage = outages.nextInt(1, 4); outage > 0; outage--) {
-      simulation.events.after(outages.nextInt(3) == 0 ? 0 : outages.nextDouble(STORM_SECONDS), this::strikeMany);
-   }
-   return this;
- }
+    RandomNight withOutages() {
+        for (int outage = outages.nextInt(1, 4); outage > 0; outage--) {
+            simulation.events.after(outages.nextInt(3) == 0 ? 0 : outages.nextDouble(STORM_SECONDS), this::strikeMany);
+        }
+        return this;
+    }
 
- private void strikeMany() {
-   List<Machine> some = someMachines();
-   List<SimulatedWorker> workers = some.stream().flatMap(machine -> machine.workers.stream()).toList();
-   DoubleSupplier seconds = () -> outages.nextDouble(0.05, LONGEST_FAULT_SECONDS);
-   switch (outages.nextInt(4)) {
-      case 0 -> workers.forEach(worker -> faults.kill(worker, seconds.getAsDouble(), outages.nextBoolean()));
-      case 1 -> workers.forEach(worker -> faults.pause(worker, seconds.getAsDouble()));
-      case 2 -> some.forEach(_ -> simulation.events.after(seconds.getAsDouble(), simulation::addMachine));
-      default -> faults.cutBetween(some, Lists.filter(someMachines(), other -> !some.contains(other)), LONGEST_FAULT_SECONDS);
-   }
- }
+    private void strikeMany() {
+        List<Machine> some = someMachines();
+        List<SimulatedWorker> workers =
+                some.stream().flatMap(machine -> machine.workers.stream()).toList();
+        DoubleSupplier seconds = () -> outages.nextDouble(0.05, LONGEST_FAULT_SECONDS);
+        switch (outages.nextInt(4)) {
+            case 0 -> workers.forEach(worker -> faults.kill(worker, seconds.getAsDouble(), outages.nextBoolean()));
+            case 1 -> workers.forEach(worker -> faults.pause(worker, seconds.getAsDouble()));
+            case 2 -> some.forEach(_ -> simulation.events.after(seconds.getAsDouble(), simulation::addMachine));
+            default ->
+                faults.cutBetween(
+                        some, Lists.filter(someMachines(), other -> !some.contains(other)), LONGEST_FAULT_SECONDS);
+        }
+    }
 
- private List<Machine> someMachines() {
-   double share = outages.nextDouble();
-   return Lists.filter(simulation.machines, _ -> outages.nextDouble() < share);
- }
+    private List<Machine> someMachines() {
+        double share = outages.nextDouble();
+        return Lists.filter(simulation.machines, _ -> outages.nextDouble() < share);
+    }
 
- /**
+    /**
      * Throws if a promise is broken, if a run fails for a cause that the faults did not give it, if a key fails more than
      * three times, if a run admitted after the faults fails, or if a key is not published soon.
      */

@@ -1,12 +1,12 @@
 package reckon.simulator;
 
-import reckon.protocol.Topology;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import reckon.protocol.Topology;
 
 class RandomNightTest {
     @Test
@@ -22,12 +22,17 @@ class RandomNightTest {
         }
     }
 
-    @Test void norDoOutagesOfManyMachines() {
- List<Topology> topologies = List.of(Topology.FLAT, Topology.MIXED, Topology.GRID);
- assertThat(IntStream.range(0, 90).parallel().mapToObj(seed -> new RandomNight(seed, topologies.get(seed % 3)).withOutages().run().submissions.stream().allMatch(Submission::isPublished))).containsOnly(true);
- }
+    @Test
+    void norDoOutagesOfManyMachines() {
+        List<Topology> topologies = List.of(Topology.FLAT, Topology.MIXED, Topology.GRID);
+        assertThat(IntStream.range(0, 90)
+                        .parallel()
+                        .mapToObj(seed -> new RandomNight(seed, topologies.get(seed % 3))
+                                .withOutages().run().submissions.stream().allMatch(Submission::isPublished)))
+                .containsOnly(true);
+    }
 
- /** On these nights every new session brought back a holder that lacked the block, until the attempts ran out. */
+    /** On these nights every new session brought back a holder that lacked the block, until the attempts ran out. */
     @Test
     void aSpentHolderDoesNotStopARerun() {
         for (long seed : new long[] {7244, 7873}) {

@@ -25,7 +25,7 @@ final class Seeds {
                 .forEach(seed -> {
                     try {
                         var night = new RandomNight(seed, topology, streams);
-(streams ? night.withOutages() : night).run();
+                        (streams ? night.withOutages() : night).run();
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -16,17 +15,10 @@ import java.util.stream.Stream;
 
 /** A run may fail only for a cause that promise 6 lists, and only if the history shows that cause while the run lived. */
 final class FailureCheck {
-    /** The promise's 30 s and 15 s, less the time for which a crowded machine may have kept a worker silent before. */
-    private static final long WITHOUT_WORKERS = micros(27);
-
-    private static final long WITHOUT_A_MACHINE = micros(12);
 
     /** From the leader's verdict until a status shows it. */
     private static final long TO_BE_RECORDED = micros(10);
 
-    private static final Pattern NO_WORKER =
-            Pattern.compile("No worker (has been reachable for 30 s|that is in working order can run .*)");
-    private static final Pattern NO_MACHINE = Pattern.compile("No machine with input file .* is alive; it is on (.*)");
     private static final Pattern FIVE_FAILURES = Pattern.compile("(?s)Gave up on .* after 5 failures: .*");
     private static final Pattern DEADLINE = Pattern.compile("(?s)The deadline (\\S+) passed while .*");
 
@@ -34,17 +26,16 @@ final class FailureCheck {
 
     private final List<Event> events;
     private final List<Event.Away> absences;
-    private final Map<String, String> machines;
 
-    private FailureCheck(List<Event> events, Map<String, String> machines) {
+    private FailureCheck(List<Event> events) {
         this.events = events;
-        this.machines = machines;
+
         absences = History.only(Event.Away.class, events);
     }
 
-    /** @param machines the address of each worker's machine, by the worker's id */
-    static List<Violation> of(List<Event> events, Map<String, String> machines) {
-        FailureCheck check = new FailureCheck(events, machines);
+    /** No trial lasts the hour for which a run waits for absent workers, so their absence excuses nothing. */
+    static List<Violation> of(List<Event> events) {
+        FailureCheck check = new FailureCheck(events);
         return check.failures().stream()
                 .filter(failure -> !check.hasCause(failure))
                 .map(failure -> new Violation(
@@ -87,17 +78,14 @@ final class FailureCheck {
         Event.Run run = failure.run();
         String error = run.error();
         Event.Span life = new Event.Span(lastSeenOpen(run) - TO_BE_RECORDED, failure.heardAt());
-        Matcher noMachine = NO_MACHINE.matcher(error);
+
         if (History.only(Event.Doomed.class, events).contains(new Event.Doomed(run.id()))) {
             return true;
         } else if (error.equals("Cancelled")) {
             return wasAsked("cancel " + run.key(), life);
         } else if (error.startsWith("The ledger was recovered")) {
             return wasAsked("recover", life);
-        } else if (NO_WORKER.matcher(error).matches()) {
-            return wereAllAway(_ -> true, WITHOUT_WORKERS, life);
-        } else if (noMachine.matches()) {
-            return wereAllAway(List.of(noMachine.group(1).split(", "))::contains, WITHOUT_A_MACHINE, life);
+
         } else if (FIVE_FAILURES.matcher(error).matches()) {
             // No other fault makes a task fail: one that loses its worker or its input is only run again.
             return awayOf(Bucket.ID).anyMatch(life::overlaps);
@@ -129,30 +117,6 @@ final class FailureCheck {
     private boolean wasAsked(String what, Event.Span life) {
         return History.only(Event.Asked.class, events).stream()
                 .anyMatch(asked -> asked.what().equals(what) && asked.at() <= life.end());
-    }
-
-    /** Whether all workers of the chosen machines were away together for so long, until some moment of the run's life. */
-    private boolean wereAllAway(Predicate<String> chosen, long micros, Event.Span life) {
-        List<String> workers = machines.keySet().stream()
-                .filter(worker -> chosen.test(machines.get(worker)))
-                .toList();
-        return !workers.isEmpty()
-                && absences.stream()
-                        .map(away -> Math.max(away.span().start() + micros, life.start()))
-                        .filter(end -> end <= life.end())
-                        .anyMatch(end ->
-                                workers.stream().allMatch(worker -> covers(worker, new Event.Span(end - micros, end))));
-    }
-
-    private boolean covers(String node, Event.Span wanted) {
-        long reached = wanted.start();
-        for (Event.Span span :
-                awayOf(node).sorted(Comparator.comparingLong(Event.Span::start)).toList()) {
-            if (span.start() <= reached) {
-                reached = Math.max(reached, span.end());
-            }
-        }
-        return reached >= wanted.end();
     }
 
     private Stream<Event.Span> awayOf(String node) {

@@ -359,17 +359,11 @@ class PlantedFaultsTest {
     }
 
     @Test
-    void aFailureAfterAFaultThatWasTooShortTooNarrowOrLongOver() {
+    void aFailureForWorkersThatWereOnlyAway() {
         String noWorker = "No worker has been reachable for 30 s";
         String noMachine = "No machine with input file a.csv is alive; it is on MACHINE";
-        assertThat(withFailure(noWorker, away("w0", 30, 0), away("w1", 30, 0))).isEmpty();
-        assertThat(withFailure(noMachine, away("w0", 15, 0))).isEmpty();
-
-        assertThat(withFailure(noWorker, away("w0", 30, 0), away("w1", 20, 0))).hasSize(1);
-        assertThat(withFailure(noWorker, away("w0", 90, 60), away("w1", 90, 60)))
-                .hasSize(1);
-        assertThat(withFailure(noWorker, away("w0", 30, 0))).hasSize(1);
-        assertThat(withFailure(noMachine, away("w1", 15, 0))).hasSize(1);
+        assertThat(withFailure(noWorker, away("w0", 30, 0), away("w1", 30, 0))).hasSize(1);
+        assertThat(withFailure(noMachine, away("w0", 15, 0))).hasSize(1);
     }
 
     @ParameterizedTest
@@ -405,7 +399,7 @@ class PlantedFaultsTest {
                         end,
                         Job.of("second", Pipeline.RECEIPTS),
                         new Event.Run("second", "planted", "failed", new TreeMap<>(), named)));
-        return FailureCheck.of(with(Stream.concat(failure, Stream.of(causes)).toArray(Event[]::new)), trial.machines());
+        return FailureCheck.of(with(Stream.concat(failure, Stream.of(causes)).toArray(Event[]::new)));
     }
 
     private static Event away(String worker, int fromSecondsBefore, int toSecondsBefore) {

@@ -122,7 +122,7 @@ final class Trial implements AutoCloseable {
     List<Violation> violations(List<Event> events) {
         return Stream.of(
                         HistoryCheck.of(events),
-                        FailureCheck.of(events, machines()),
+                        FailureCheck.of(events),
                         LogCheck.of(logs(), History.only(Event.FullDisks.class, events)),
                         RowCheck.of(events, this::tablesOf, input),
                         BillCheck.of(events, this::chargesOf))

@@ -84,15 +84,25 @@ public final class CutGraph<W> {
         Map<W, Set<W>> bad = new HashMap<>();
         silent.forEach((worker, peers) -> {
             if (!spared.contains(worker)) {
-                cuts.put(worker, new LinkedHashSet<>(peers.stream().filter(peer -> isCut(worker, peer)).toList()));
-                bad.put(worker, new LinkedHashSet<>(Stream.concat(peers.stream(), suspectsOf(worker).stream()).toList()));
+                cuts.put(
+                        worker,
+                        new LinkedHashSet<>(peers.stream()
+                                .filter(peer -> isCut(worker, peer))
+                                .toList()));
+                bad.put(
+                        worker,
+                        new LinkedHashSet<>(Stream.concat(peers.stream(), suspectsOf(worker).stream())
+                                .toList()));
             }
         });
         SequencedSet<W> blamed = new LinkedHashSet<>();
         cuts.values().removeIf(Set::isEmpty);
         while (!cuts.isEmpty()) {
-            W worst = Collections.max(cuts.keySet(),
-                    Comparator.<W>comparingInt(worker -> bad.getOrDefault(worker, Set.of()).size()).thenComparing(worse));
+            W worst = Collections.max(
+                    cuts.keySet(),
+                    Comparator.<W>comparingInt(
+                                    worker -> bad.getOrDefault(worker, Set.of()).size())
+                            .thenComparing(worse));
             blamed.add(worst);
             cuts.remove(worst);
             cuts.values().removeIf(peers -> peers.remove(worst) && peers.isEmpty());

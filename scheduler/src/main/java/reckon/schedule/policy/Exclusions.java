@@ -1,12 +1,12 @@
 package reckon.schedule.policy;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The live workers that a run gives no work for a while. Each further exclusion of a worker lasts longer. */
 public final class Exclusions<W> {
@@ -39,9 +39,9 @@ public final class Exclusions<W> {
     private final Map<W, Integer> failures = new HashMap<>();
 
     /** These lack links, and are excluded for no set time. */
-private final Set<W> cutOff = new LinkedHashSet<>();
+    private final Set<W> cutOff = new LinkedHashSet<>();
 
-private long allFullSinceMillis = -1;
+    private long allFullSinceMillis = -1;
     private int triesWhenAllFull;
 
     /** Counts a failed attempt, and returns whether the worker has had too many in a row. */
@@ -59,11 +59,16 @@ private long allFullSinceMillis = -1;
         excluded.merge(worker, exclusion, Exclusion::and);
     }
 
-    public List<W> cutOff() { return List.copyOf(cutOff); }
+    public List<W> cutOff() {
+        return List.copyOf(cutOff);
+    }
 
- public void setCutOff(Set<W> workers) { cutOff.clear(); cutOff.addAll(workers); }
+    public void setCutOff(Set<W> workers) {
+        cutOff.clear();
+        cutOff.addAll(workers);
+    }
 
- public boolean isExcluded(W worker) {
+    public boolean isExcluded(W worker) {
         return excluded.containsKey(worker) || cutOff.contains(worker);
     }
 
