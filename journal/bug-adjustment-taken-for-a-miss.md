@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # An adjustment beside new rows was refused every night
 
 **Found by** an independent tester (a model), on 0.6.0. 0.5.0 ran it.

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # `--again` was needed every night, or let too much through
 
 **Found by** an independent tester (a model), and by reading.

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # An anti join was trusted though it missed the bills
 
 **Found by** the known issues of 0.5.0 (F12, F13).

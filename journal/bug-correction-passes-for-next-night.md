@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A correction passed for the next night
 
 **Found by** the known issues of 0.5.0, and an independent tester (a model).

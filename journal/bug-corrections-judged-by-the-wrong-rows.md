@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Corrections let rows be billed twice, or not at all
 
 **Found by** an independent tester (a model).

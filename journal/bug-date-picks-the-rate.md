@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A date that picked the day's rate let yesterday's events be billed again
 
 **Found by** an independent tester (a model).

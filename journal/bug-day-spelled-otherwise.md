@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Another spelling of the day billed it again, and a local day was missed
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Every later night was refused
 
 **Found by** an independent tester (a model).

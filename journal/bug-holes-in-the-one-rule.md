@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Holes in the first form of the one rule
 
 **Found by** an independent tester (a model), but for the last four: three by `WeeksTest`, and one by reading.

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A label switched the guard off
 
 **Found by** the known issues of 0.5.0 (F11, F90).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Pipelines counted as leaving out their bills when they did not
 
 **Found by** an independent tester (a model).

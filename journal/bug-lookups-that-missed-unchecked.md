@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A NULL in a key, or a window beside a comparison, billed rows twice
 
 **Found by** an independent tester (a model), on 0.6.0 and 0.5.0.

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Readings were refused beside a variable for the month, and then billed twice
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A new row with a NULL in its key was refused every night
 
 **Found by** an independent tester (a model), in the fix of [the lookups that missed](bug-lookups-that-missed-unchecked.md). No release had it.

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # The one `--again` for keys with a NULL counted too widely, and too narrowly
 
 **Found by** an independent tester (a model), in [the fix that brought it](bug-null-key-judged-by-samples.md). No release had the first three.

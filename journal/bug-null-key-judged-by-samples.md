@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Repeats with a NULL in their key were judged by samples, wrongly in both directions
 
 **Found by** an independent tester (a model), on 0.7.0.

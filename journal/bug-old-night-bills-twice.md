@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Nights of earlier releases were billed again
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A change in another source than the events billed them twice
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Another version of a price list passed for other events
 
 **Found by** two independent testers (models), one after the other, in [the fix for filters that exclude each other](bug-window-beside-a-check-loses-a-day.md). No release had it.

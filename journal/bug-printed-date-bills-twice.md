@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Yesterday's rows were billed again under a date that is only printed
 
 **Found by** the generator of weeks (seeds 7049, 7061, 7069, 7121, 7144, 8052, 8056 and 8063), by reading, and by an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A day's events are billed again under new ids
 
 **Found by** an independent tester (a model). **Open.**

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # `--replaces` lost bills, repeated them, or could not be used
 
 **Found by** an independent tester (a model).

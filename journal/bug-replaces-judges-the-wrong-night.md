@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # `--replaces` refused a correction, or lost or doubled bills
 
 **Found by** an independent tester (a model), and by reading.

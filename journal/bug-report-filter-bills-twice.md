@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A date that only a report tests lets yesterday's files be billed again
 
 **Found by** an independent tester (a model). **Open;** no fix was tried.

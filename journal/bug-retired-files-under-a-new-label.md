@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A retired night's files were billed again under another label
 
 **Found by** an independent tester (a model).

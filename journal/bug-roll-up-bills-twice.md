@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A month of published nights was billed twice
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A row whose whole key is NULL was billed again
 
 **Found by** an independent tester (a model), and shown to be decidable by an independent checker (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # The second night of fees cannot replace a wrong night
 
 **Found by** an independent tester (a model). It came with 0.8.0, and is open.

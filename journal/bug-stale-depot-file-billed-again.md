@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A depot's stale file was billed again
 
 **Found by** an independent tester (a model).

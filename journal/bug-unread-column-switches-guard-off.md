@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # An unread column switched the guard off
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A night of usage was refused as new rates
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # Beside a check, the next day was refused, and its advice hid the other day
 
 **Found by** an independent tester (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A window on a table of all rows seen was not checked
 
 **Found by** an independent tester (a model), and shown to be decidable by an independent checker (a model).

@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md).
+
 # A window on the date of billing let the same file be billed again
 
 **Found by** an independent tester (a model), on 0.6.0.

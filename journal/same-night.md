@@ -1,3 +1,5 @@
+Superseded by [billing once by declaration](billed-once.md), except for what it says of a repeated key.
+
 # What makes a night the same
 
 Release 0.2.0 knew a night by a hash of its SQL text, variables, and each file's path, size and fingerprint. One late depot

@@ -75,7 +75,7 @@ final class Admissions {
         Run.Result result = Run.Result.refusal(refusal.error(), "");
         book.note(new Refusal(refusal.key(), refusal.submittedAtMillis(), result.error()));
         if (book.unfailedRun(refusal.key()).isEmpty()) {
-            var bare = new Command.Admit(refusal.key(), "", false, false, refusal.submittedAtMillis(), 0, new byte[0]);
+            var bare = new Command.Admit(refusal.key(), "", false, refusal.submittedAtMillis(), 0, new byte[0]);
             book.put(Run.queued(book.newRunId(refusal.submittedAtMillis()), bare)
                     .plus(0, entries)
                     .in(State.FAILED, result));

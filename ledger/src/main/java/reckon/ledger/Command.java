@@ -35,7 +35,7 @@ public sealed interface Command {
             String key,
             String digest,
             boolean drawsNumbers,
-            boolean again,
+
             long admittedAtMillis,
             long deadlineMillis,
             byte[] plan,
@@ -52,20 +52,10 @@ public sealed interface Command {
                 String key,
                 String digest,
                 boolean drawsNumbers,
-                boolean again,
                 long admittedAtMillis,
                 long deadlineMillis,
                 byte[] plan) {
-            this(
-                    key,
-                    digest,
-                    drawsNumbers,
-                    again,
-                    admittedAtMillis,
-                    deadlineMillis,
-                    plan,
-                    RunProfile.UNRECORDED,
-                    List.of());
+            this(key, digest, drawsNumbers, admittedAtMillis, deadlineMillis, plan, RunProfile.UNRECORDED, List.of());
         }
     }
 

@@ -160,6 +160,25 @@ class IndexRulesTest {
     }
 
     @Test
+    void aRunThatIsMadeAgainNamesItsNewClaimFiles() {
+        admit("night", declares(IDS));
+        ledger.apply(commit("night"));
+        String id = ledger.run("night").id();
+        ledger.apply(new Command.MakeAgain(id, 1, 0));
+        ledger.apply(new Command.Publish(
+                id, 1, 1, new TreeMap<>(), new TreeMap<>(Map.of("INV", 1L)), filesOf("anew"), "{}"));
+        assertThat(ledger.view()
+                        .unpublished()
+                        .getFirst()
+                        .receipt()
+                        .profile()
+                        .use()
+                        .claims())
+                .containsExactly(IDS.writtenAs(filesOf("anew")))
+                .isEqualTo(ledger.run("night").profile().use().claims());
+    }
+
+    @Test
     void laterRunsCountFromTheFirstOfAReplacedLine() {
         bill("sunday", declares(IDS));
         bill("monday", declares(IDS));

@@ -51,11 +51,11 @@ class LedgerStateTest {
     @Test
     void repeatedKeyAttachesAndOtherWorkUnderItIsRefused() {
         Run run = admit("night", "a");
-        assertThat(apply(admission("night", "a", true, false))).isEqualTo(new Reply.Admitted(run, true));
-        assertRefused(admission("night", "b", true, false), Reason.KEY_TAKEN);
+        assertThat(apply(admission("night", "a", true))).isEqualTo(new Reply.Admitted(run, true));
+        assertRefused(admission("night", "b", true), Reason.KEY_TAKEN);
         Run committed = publish(run, 1);
-        assertThat(apply(admission("night", "a", true, true))).isEqualTo(new Reply.Admitted(committed, true));
-        assertRefused(admission("night", "b", true, true), Reason.KEY_TAKEN);
+        assertThat(apply(admission("night", "a", true))).isEqualTo(new Reply.Admitted(committed, true));
+        assertRefused(admission("night", "b", true), Reason.KEY_TAKEN);
     }
 
     @Test
@@ -75,7 +75,7 @@ class LedgerStateTest {
         Run first = admit("first", "a");
         Run dies = admit("dies", "b");
         Run last = admit("last", "c");
-        apply(admission("report", "d", false, false));
+        apply(admission("report", "d", false));
         assertThat(view.runs())
                 .extracting(Run::state)
                 .containsExactly(State.RUNNING, State.QUEUED, State.QUEUED, State.RUNNING);
@@ -197,7 +197,7 @@ class LedgerStateTest {
         for (int i = 0; i < LedgerState.MAX_UNDECIDED_RUNS; i++) {
             admit("key" + i, "digest" + i);
         }
-        assertRefused(admission("one more", "a", true, false), Reason.TOO_MANY_RUNS);
+        assertRefused(admission("one more", "a", true), Reason.TOO_MANY_RUNS);
     }
 
     private void startLedger(String id) {
@@ -216,12 +216,12 @@ class LedgerStateTest {
                         Reply.Refused.class, it -> assertThat(it.reason()).isEqualTo(reason));
     }
 
-    private static Command admission(String key, String digest, boolean drawsNumbers, boolean again) {
-        return new Command.Admit(key, digest, drawsNumbers, again, 1_000, 0, new byte[] {1});
+    private static Command admission(String key, String digest, boolean drawsNumbers) {
+        return new Command.Admit(key, digest, drawsNumbers, 1_000, 0, new byte[] {1});
     }
 
     private Run admit(String key, String digest) {
-        return ((Reply.Admitted) apply(admission(key, digest, true, false))).run();
+        return ((Reply.Admitted) apply(admission(key, digest, true))).run();
     }
 
     private Command publication(Run run, long seen, long count) {

@@ -33,12 +33,12 @@ class ReplicaTest {
                 new Command.CatchUp(
                         List.of(new Receipt("x", 9, "x-1-0", "old", "o", true, 0, drawn, ten, "{}", null, null))),
                 new Command.StartSeries("CRN", 3),
-                new Command.Admit("published", "a", true, false, 1, 0, new byte[] {1}),
-                new Command.Admit("committed", "b", true, false, 1, 0, new byte[] {2}),
-                new Command.Admit("running", "c", true, true, 1, 99, new byte[] {3}),
-                new Command.Admit("queued", "d", true, false, 1, 0, new byte[] {4}),
-                new Command.Admit("failed", "e", false, false, 1, 0, new byte[0]),
-                new Command.Admit("cancelled", "f", false, false, 1, 0, new byte[0]),
+                new Command.Admit("published", "a", true, 1, 0, new byte[] {1}),
+                new Command.Admit("committed", "b", true, 1, 0, new byte[] {2}),
+                new Command.Admit("running", "c", true, 1, 99, new byte[] {3}),
+                new Command.Admit("queued", "d", true, 1, 0, new byte[] {4}),
+                new Command.Admit("failed", "e", false, 1, 0, new byte[0]),
+                new Command.Admit("cancelled", "f", false, 1, 0, new byte[0]),
                 new Command.Publish("id-3-1", 1, 0, ten, ten, files, "{\"tasks\":1}"),
                 new Command.MarkPublished("id-3-1", null),
                 new Command.Publish("id-4-1", 1, 0, new TreeMap<>(Map.of("INV", 20L)), ten, files, "{}"),
@@ -205,7 +205,7 @@ class ReplicaTest {
         byte[] plan = new byte[5 * Replica.PART_BYTES / 2];
         new Random(1).nextBytes(plan);
         List<byte[]> parts = new Log()
-                .decide(new Command.Admit("night", "a", true, false, 0, 0, plan))
+                .decide(new Command.Admit("night", "a", true, 0, 0, plan))
                 .entries(1);
         Log log = new Log(
                 new Replica(Log.of(List.of(parts.get(2), parts.get(0))).replica.snapshot()));

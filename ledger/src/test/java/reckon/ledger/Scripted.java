@@ -39,8 +39,7 @@ final class Scripted {
     /** As planned by a leader that sees the runs which are visible now. */
     Command.Admit admission(String key, String digest, boolean drawsNumbers, RunProfile profile) {
         PublishedRuns visible = view().published().only(run -> run.state() == Run.State.PUBLISHED);
-        return new Command.Admit(
-                key, digest, drawsNumbers, false, index, 0, new byte[0], profile, visible.seenBy(profile));
+        return new Command.Admit(key, digest, drawsNumbers, index, 0, new byte[0], profile, visible.seenBy(profile));
     }
 
     Run admit(String key, RunProfile profile) {

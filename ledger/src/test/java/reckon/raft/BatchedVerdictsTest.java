@@ -42,7 +42,7 @@ class BatchedVerdictsTest {
         rounds = 0;
         for (int trial = 0; trial < TRIALS; trial++) {
             String key = coupled + " " + trial;
-            runId = ((Reply.Admitted) cluster.commit(new Command.Admit(key, key, false, false, 0, 0, new byte[0])))
+            runId = ((Reply.Admitted) cluster.commit(new Command.Admit(key, key, false, 0, 0, new byte[0])))
                     .run()
                     .id();
             List<String> open =

@@ -39,7 +39,7 @@ class ReplicatedLedgerTest {
             byte[] plan = new byte[Replica.MAX_PARTS * Replica.PART_BYTES];
             new Random(1).nextBytes(plan);
             assertThat(cluster.leader()
-                            .submit(new Command.Admit("night", "a", true, false, 0, 0, plan), Duration.ofMillis(1))
+                            .submit(new Command.Admit("night", "a", true, 0, 0, plan), Duration.ofMillis(1))
                             .join())
                     .isInstanceOf(Outcome.Rejected.class);
             assertThat(cluster.leader().read(LedgerView::runs)).isEmpty();
@@ -78,7 +78,7 @@ class ReplicatedLedgerTest {
             cluster.wipe(wiped);
             byte[] plan = new byte[20 << 20];
             new Random(1).nextBytes(plan);
-            Reply large = cluster.commit(new Command.Admit("large", "b", true, false, 0, 0, plan));
+            Reply large = cluster.commit(new Command.Admit("large", "b", true, 0, 0, plan));
             String largeId = ((Reply.Admitted) large).run().id();
             assertThat(cluster.leader()
                             .<byte[]>read(view ->
@@ -87,7 +87,7 @@ class ReplicatedLedgerTest {
             long term = cluster.terms.get(cluster.leaderId());
             cluster.commit(new Command.Publish(largeId, term, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
             cluster.commit(new Command.MarkPublished(largeId, null));
-            Reply admitted = cluster.commit(new Command.Admit("night", "a", true, false, 0, 0, new byte[1]));
+            Reply admitted = cluster.commit(new Command.Admit("night", "a", true, 0, 0, new byte[1]));
             String runId = ((Reply.Admitted) admitted).run().id();
             List<OutputFile> files = IntStream.range(0, 50_000)
                     .mapToObj(i -> new OutputFile("lines", "/staged/" + runId + "/" + i + ".parquet", i, i))
@@ -127,7 +127,7 @@ class ReplicatedLedgerTest {
                     cluster.running.get(cluster.followerIds().getFirst());
             assertThat(follower.submit(new Command.NoOp(), TIMEOUT).join()).isInstanceOf(Outcome.NotSubmitted.class);
 
-            Reply admitted = cluster.commit(new Command.Admit("night", "a", false, false, 0, 0, new byte[0]));
+            Reply admitted = cluster.commit(new Command.Admit("night", "a", false, 0, 0, new byte[0]));
             String first = cluster.leaderId();
             Command late = new Command.Fail(((Reply.Admitted) admitted).run().id(), cluster.terms.get(first), "", "");
             cluster.leader().handOver().join();

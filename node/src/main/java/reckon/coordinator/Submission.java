@@ -46,7 +46,6 @@ record Submission(String key, PipelineRequest request, Instant time, long deadli
                 key,
                 RunDigest.of(request, billing.files().values()),
                 plan.drawsNumbers(),
-                request.again(),
                 time.toEpochMilli(),
                 deadlineMillis,
                 new AdmittedPlan(request, plan, Explanation.of(billing.planned()), covers).encode(),

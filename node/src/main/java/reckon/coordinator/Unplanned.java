@@ -37,7 +37,6 @@ record Unplanned(PipelineRequest request) {
                 Sha256.of(Json.TEXT.writeValueAsString(
                         List.of(request.sql(), request.variables(), request.timeZone(), request.input()))),
                 request.sql().toLowerCase(Locale.ROOT).contains("next_number"),
-                request.again(),
                 submission.time().toEpochMilli(),
                 submission.deadlineMillis(),
                 FORMAT.pack(new Unplanned(request)),

@@ -26,7 +26,7 @@ class CancellationTest {
     @Test
     void aRunThatIsAdmittedRightBehindTheEntryIsEndedToo() {
         Optional<Run> run = Cancellation.of(new Command.Cancel("night"), this::apply, () -> {
-            apply(new Command.Admit("night", "a", false, false, 0, 0, new byte[0]));
+            apply(new Command.Admit("night", "a", false, 0, 0, new byte[0]));
             return ledger.view().run("night");
         });
         assertThat(run.map(Run::state)).contains(Run.State.FAILED);

@@ -30,8 +30,7 @@ final class EarlierRelease implements LedgerListener {
             byte[] plan = new StoredFormat(2)
                     .pack(Map.of("request", AdmittedPlan.decode(last.plan()).request(), "stages", "of another form"));
             majority.require(new Command.MakeAgain(id, listener.term, last.number()));
-            majority.require(
-                    new Command.Replan(id, listener.term, new Command.Admit(key, "", true, false, 0, 0, plan)));
+            majority.require(new Command.Replan(id, listener.term, new Command.Admit(key, "", true, 0, 0, plan)));
             assertThat(majority.read(view -> view.execution(id)).orElseThrow().plan())
                     .isEqualTo(plan);
         }

@@ -112,7 +112,7 @@ final class Keeper implements AutoCloseable {
 
     private String admit(String key, boolean draws) {
         long now = System.currentTimeMillis();
-        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, false, now, 0, new byte[1]));
+        Reply admitted = majority.require(new Command.Admit(key, key + now, draws, now, 0, new byte[1]));
         return ((Reply.Admitted) admitted).run().id();
     }
 

@@ -182,7 +182,6 @@ final class Simulation {
                     submission.key,
                     submission.key,
                     submission.drawsNumbers,
-                    false,
                     events.millis(),
                     deadlineMillis,
                     new byte[0]);

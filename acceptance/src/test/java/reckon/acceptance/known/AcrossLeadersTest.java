@@ -50,7 +50,7 @@ class AcrossLeadersTest {
         LedgerState ledger = new LedgerState();
         ledger.apply(0, 1, new Command.Identify("id"));
         long longAgo = 1;
-        Reply admitted = ledger.apply(1, 1, new Command.Admit("night", "a", false, false, 0, longAgo, new byte[0]));
+        Reply admitted = ledger.apply(1, 1, new Command.Admit("night", "a", false, 0, longAgo, new byte[0]));
         String id = ((Reply.Admitted) admitted).run().id();
         ledger.apply(2, 1, new Command.Publish(id, 1, 0, new TreeMap<>(), new TreeMap<>(), List.of(), "{}"));
         assertThat(ledger.view().run("night").orElseThrow().state()).isEqualTo(Run.State.COMMITTED);
