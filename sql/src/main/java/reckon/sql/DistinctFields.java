@@ -3,6 +3,7 @@ package reckon.sql;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -45,12 +46,24 @@ record DistinctFields() implements Mend {
                     && !sql.at(select + 2).is("on")
                     && sql.next(select, "unnest", "unlist") < sql.endOfSelect(select)) {
                 int last = sql.endOfSelect(select) - 1;
-                edits.add(new Fragment.Edit(select, select + 1, "SELECT DISTINCT * FROM (SELECT "));
+                int first = startOf(sql, select);
+                edits.add(new Fragment.Edit(
+                        first, first, "SELECT DISTINCT * FROM (" + sql.at(first).text()));
+                edits.add(new Fragment.Edit(select + 1, select + 1, ""));
                 edits.add(
                         new Fragment.Edit(last, last, sql.slice(last, last + 1).text() + ")"));
             }
         }
         return sql.text(edits);
+    }
+
+    /** A query may start with its FROM. */
+    private static int startOf(Fragment sql, int select) {
+        return IntStream.range(0, select)
+                .filter(from ->
+                        sql.at(from).is("from") && sql.next(from, "select", "union", "except", "intersect") == select)
+                .findFirst()
+                .orElse(select);
     }
 
     @Override

@@ -49,6 +49,14 @@ class AsReleasedTest {
         return RunningCluster.rows("SELECT COLUMNS(*)::VARCHAR FROM '" + run.output() + "/result/*.parquet'");
     }
 
+    @Test
+    void aRecursiveCteAggregatesByItsKey() {
+        String sql = """
+                CREATE TABLE result AS WITH RECURSIVE r(k, n) USING KEY (k, max(n)) AS (
+                    SELECT k, i FROM 't/*.parquet' UNION ALL SELECT k, n + 1 FROM r WHERE n < 0) FROM r""";
+        assertThat(rows(engine.check(sql, InProcess.OPTIONS))).containsExactlyInAnyOrder("0,198", "1,199");
+    }
+
     /** Where both releases are right, the manual says which result holds. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """

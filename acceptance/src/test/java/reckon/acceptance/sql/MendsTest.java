@@ -84,6 +84,9 @@ class MendsTest {
             SELECT id * epoch(least(INTERVAL 1 DAY, INTERVAL 30 HOUR)) FROM stays WHERE id = 1 | 86400.0
             SELECT INTERVAL 30 HOUR AS most, id * epoch(greatest(INTERVAL 1 DAY, most)) FROM stays WHERE id = 1 | 30:00:00,108000.0
             SELECT least(stay, cap) = stay, count(*) FROM stays GROUP BY least(stay, cap) = stay | false,1; true,2
+            SELECT greatest(*COLUMNS(['stay', 'cap'])), least(DATE '2027-05-01' + id, '2027-05-03'), least('b', id::VARCHAR), least(NULL, NULL) FROM stays WHERE id = 1 | 60:00:00,2027-05-02,1,null
+            SELECT count(*) FROM range(TIMESTAMP '2027-01-01', TIMESTAMP '2027-01-07', least(INTERVAL 2 DAY, INTERVAL 72 HOUR)) | 3
+            SELECT least(id, 2), (SELECT count(*) FROM range(greatest(1, 3))), count(*) FROM sales GROUP BY least(id, 2) LIMIT least(5, 9) | 1,3,1; 2,3,3
             SELECT min(span, 2)[2], max(span, 2)[2] FROM spans | 2 days 01:00:00,800:00:00
             SELECT DISTINCT (max(span, 3) OVER ())[3] FROM spans | 60:00:00
             SELECT list_sort(list(span))[2], median(span), max(span), arg_max(span, span, 2)[2] FROM spans | 2 days 01:00:00,60:00:00,40 days,800:00:00
@@ -94,6 +97,8 @@ class MendsTest {
             SELECT quarter(t), dayname(t), last_day(t), date_diff('day', DATE '1965-12-30', t) FROM ends WHERE id = 2 | 4,Friday,1965-12-31,1
             SELECT time_bucket(INTERVAL 1 HOUR, t), t::TIMESTAMP_MS, epoch_ms(t) % 1000 FROM ends WHERE id = 1 | 2028-02-29 23:00:00,2028-02-29 23:59:59.999,999
             SELECT ([t]::DATE[])[1], ({x: t}::STRUCT(x DATE)).x FROM ends WHERE id = 1 | 2028-02-29,2028-02-29
+            SELECT strptime(concat('2027-08-3', id, ' 23:59:59.999999999-04'), '%Y-%m-%d %H:%M:%S.%n%z')::TIMESTAMP FROM ends WHERE id = 1 | 2027-08-31 23:59:59.999999
+            SELECT t::TIMESTAMPTZ::DATE, TRY_CAST(concat('2027-01-04 03:15:0', id, ' PM') AS TIMESTAMP), count(*) FROM ends WHERE id = 1 GROUP BY t::TIMESTAMPTZ::DATE, id | 2028-02-29,null,1
             SELECT id FROM ends WHERE t::DATE = '2028-02-29' OR year(t) = 1965 | 1; 2
             SELECT id FROM ends WHERE t::DATE <= '2028-02-29' AND date_trunc('month', t) = '2028-02-01' | 1
             SELECT day(t::TIMESTAMPTZ), day(CAST([t] AS TIMESTAMP WITH TIME ZONE[])[1]), hour(t AT TIME ZONE 'UTC') FROM ends WHERE id = 1 | 29,29,18
@@ -111,6 +116,7 @@ class MendsTest {
             SELECT DISTINCT unnest({a: 0, b: {c: 0, d: id // 2}}, recursive := true) FROM sales | 0,0,0; 0,0,1; 0,0,2
             SELECT DISTINCT unnest(shop), way FROM sales WHERE land = 'dk' ORDER BY way LIMIT 1 OFFSET 1 | dk,1,true,web
             SELECT DISTINCT unnest(shop), way FROM sales EXCEPT SELECT shop.*, 'web' FROM sales | dk,1,true,till
+            FROM sales SELECT DISTINCT unnest(shop), way WHERE id <> 3 | dk,1,true,till; dk,1,true,web
             SELECT DISTINCT shop.land, shop.tier, shop.* FROM sales ORDER BY upper(land) | dk,1,dk,1,true; se,1,se,1,true
 
             SELECT id, try_strptime(seen, ['%d.%m.%Y %H:%M %z', '%d.%m.%Y %H:%M']) AT TIME ZONE 'UTC' FROM scans | 1,2027-07-01 06:30:00; 2,2027-07-02 02:00:00; 3,2027-12-01 13:00:00; 4,2027-12-02 03:00:00; 5,null
@@ -134,6 +140,8 @@ class MendsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             capped(x, most) AS least(x, most); CREATE MACRO hours(x, y) AS epoch(capped(x, y)) / 3600 | SELECT hours(stay, cap), capped(id, 2) FROM stays | 1.0,2; 49.0,1; 800.0,2
             capped(x) AS least(x, INTERVAL 36 HOUR) | SELECT id * epoch(capped(INTERVAL 1 DAY)) FROM stays WHERE id = 1 | 86400.0
+            usual(x, y) AS median(epoch(least(x, y))::DECIMAL(12, 1)) | SELECT usual(stay, cap) FROM stays | 176400.0
+            least(x, y) AS x + y | SELECT least(id, 1), greatest(stay, cap) FROM stays WHERE id = 1 | 2,60:00:00
             longest(n) AS TABLE SELECT greatest(stay, cap) FROM stays WHERE id = n | FROM longest(1) | 60:00:00
             local_day(x) AS day(x::TIMESTAMPTZ) | SELECT local_day(t), local_day('2027-05-06') FROM ends WHERE id = 1 | 29,6
             parsed(x) AS strptime(x, ['%d.%m.%Y %H:%M %z', '%d.%m.%Y %H:%M']) | SELECT hour(parsed(seen)) FROM scans WHERE id < 3 | 2; 22
