@@ -381,6 +381,11 @@ final class Admission {
                 new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
         RunProfile profile = repeats.profileOf(submission);
         if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
+            if (profile.use().declared().stream()
+                    .anyMatch(index ->
+                            !published.indexes().adoptable(profile, index).isEmpty())) {
+                ticket.waitFor("the claims of earlier runs, which are being built");
+            }
             laps.time("adoption", () -> claimBuilder().adoptExact(billing, profile, _ -> true))
                     .forEach(warning -> warn(submission.key(), warning));
         } else if (published.find(submission.key()).isEmpty()) {
