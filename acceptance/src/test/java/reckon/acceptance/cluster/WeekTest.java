@@ -11,8 +11,6 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -25,8 +23,6 @@ import reckon.sql.Sql;
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("WeekTest")
 class WeekTest {
-    private static final Pattern PIPELINE = Pattern.compile("```sql\n(-- (\\S+)\n.*?)```", Pattern.DOTALL);
-    private static final Pattern COMMANDS = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
     /** Ends a command that must be refused, and is followed by words of its message. */
     private static final String REFUSED = "# refused: ";
 
@@ -37,11 +33,10 @@ class WeekTest {
 
     @Test
     void everyShipmentIsBilledOnce() throws IOException {
-        String page = Files.readString(Installation.home().resolve("docs/week.md"));
-        for (MatchResult pipeline : PIPELINE.matcher(page).results().toList()) {
-            Files.writeString(folder.resolve(pipeline.group(2)), pipeline.group(1));
+        for (String sql : Manual.blocks("docs/week.md", "sql")) {
+            Files.writeString(folder.resolve(sql.substring("-- ".length(), sql.indexOf('\n'))), sql);
         }
-        COMMANDS.matcher(page).results().forEach(block -> blocks.add(block.group(1)));
+        blocks.addAll(Manual.blocks("docs/week.md", "sh"));
         try (RunningCluster cluster = new RunningCluster(folder, "--workers", 2, "--worker-memory", "600m")) {
             lateEvents(cluster);
             aLateDepot(cluster);
@@ -104,7 +99,7 @@ class WeekTest {
         runNextBlock(cluster);
         assertThat(cluster.warehouse().resolve("night-2027-01-04/invoices")).doesNotExist();
         assertThat(table(cluster, "night-2027-03-08", "invoices")).containsExactly("11,bob,80.00");
-        assertThat(table(cluster, "night-2027-03-08", "too_old")).containsExactly("1,ann,2027-01-04,10.00");
+        assertThat(table(cluster, "night-2027-03-08", "billed")).containsExactly("7,bob,2027-03-08,80.00");
     }
 
     private void runNextBlock(RunningCluster cluster) {
