@@ -3,6 +3,7 @@ package reckon.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static reckon.acceptance.cluster.RunningCluster.table;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -27,29 +28,40 @@ import tools.jackson.databind.JsonNode;
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("UpgradeTest")
 class UpgradeTest {
-    private static final Path ARCHIVE =
-            Installation.home().resolve("acceptance/src/test/resources/reckon/acceptance/cluster/0.2.0.tar.gz");
-    /** The stored log fixes the ports, so checkouts on one machine take turns. */
-    private static final Path TURN = Path.of(System.getProperty("java.io.tmpdir"), "reckon-upgrade-test.lock");
+    private static final String INDEX = """
+            CREATE TEMP TABLE settled AS SELECT getvariable('day') AS day;
+            CREATE UNIQUE INDEX settled_days ON settled (day);""";
 
     @TempDir
     Path folder;
 
     @Test
     void anOldClusterKeepsItsKeysNightsAndSeries() throws IOException {
-        Reckon.call(new ProcessBuilder("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()))
+        try (var _ = unpack("0.2.0", folder)) {
+            goOn(Files.move(folder.resolve("cluster/warehouse"), folder.resolve("away")));
+        }
+    }
+
+    /** The stored log fixes the ports, so checkouts on one machine take turns until they close the result. */
+    static Closeable unpack(String name, Path folder) throws IOException {
+        Path archive = Installation.home()
+                .resolve("acceptance/src/test/resources/reckon/acceptance/cluster/" + name + ".tar.gz");
+        Reckon.call(new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", folder.toString()))
                 .expect(0);
-        Path away = Files.move(folder.resolve("cluster/warehouse"), folder.resolve("away"));
-        try (FileChannel turn = FileChannel.open(TURN, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                var _ = turn.lock();
-                RunningCluster cluster = new RunningCluster(folder)) {
+        Path lock = Path.of(System.getProperty("java.io.tmpdir"), "reckon-upgrade-" + name + ".lock");
+        FileChannel turn = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        var _ = turn.lock();
+        return turn;
+    }
+
+    private void goOn(Path away) throws IOException {
+        try (RunningCluster cluster = new RunningCluster(folder)) {
             onlyItsOwnWarehouseGetsTheIdentity(cluster, away);
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9000,\"INV\":9,\"ORD\":5}");
             keysAndNightsStayUsed(cluster);
-            nightsAreKnownByWhatTheyPublished(cluster);
-            filesThatWereWrittenSinceMakeNoOtherNight(cluster);
+            aKeyKnowsThatItsFileWasWrittenSince(cluster);
             aNightRemovedByHandIsMissedUntilItIsRetired(cluster);
-            aRetiredNightAndARollUpAreGuardedToo(cluster);
+            oldNightsAreAdoptedOrSkipped(cluster);
             seriesGoOn(cluster);
             oldAndNewSumsAreReadTogether(cluster);
             anOldNightIsReplaced(cluster);
@@ -57,7 +69,7 @@ class UpgradeTest {
             cluster.close();
             cluster.start();
             assertThat(cluster.status().path("series")).hasToString("{\"CRN\":9001,\"INV\":15,\"ORD\":7}");
-            assertThat(night(cluster, "again-3", 3).expect(2).err()).contains("night-3");
+            assertThat(declared(cluster, "again-3", 3).expect(2).err()).contains("night-3");
             whatThatReleaseDidNotRecordCannotBeKnown(cluster);
         }
     }
@@ -86,41 +98,15 @@ class UpgradeTest {
                 .json();
         assertThat(table(report, "report")).containsExactly("21,6000");
         assertThat(night(cluster, "night-2", 4).expect(2).err()).contains("night-2");
-        assertThat(night(cluster, "again-2", 2).expect(2).err()).contains("night-2", "--replaces", "--again");
-        assertThat(night(cluster, "again-1", 1).expect(2).err()).contains("night-1");
-        Path late =
-                Files.writeString(cluster.input().resolve("day=3/late.csv"), "id,customer,cents,note\n1,1,1,late\n");
-        assertThat(night(cluster, "late-3", 3).expect(2).err()).contains("night-3");
-        Files.delete(late);
+        assertThat(night(cluster, "again-2", 2).expect(2).err()).contains("CREATE UNIQUE INDEX");
     }
 
-    private void nightsAreKnownByWhatTheyPublished(RunningCluster cluster) throws IOException {
-        Path file = cluster.input().resolve("day=3/depot.csv");
-        Path renamed = Files.move(file, file.resolveSibling("north.csv"));
-        assertThat(night(cluster, "renamed-3", 3).expect(2).err()).contains("--replaces 'night-3'");
-        Files.move(renamed, file);
-        String edited =
-                sql("invoices").replace("invoices", "bills").replace("AS total", "AS total, count(*) AS orders");
-        assertThat(cluster.run("edited-2", edited, "--set", "day=2").expect(2).err())
-                .contains("--replaces 'night-2'");
-    }
-
-    private void filesThatWereWrittenSinceMakeNoOtherNight(RunningCluster cluster) throws IOException {
+    private void aKeyKnowsThatItsFileWasWrittenSince(RunningCluster cluster) throws IOException {
         Path file = cluster.input().resolve("day=3/depot.csv");
         String rows = Files.readString(file);
         FileTime written = Files.getLastModifiedTime(file);
         Files.writeString(file, rows.replace("\n33000,0,3,", "\n33000,0,9,"));
         assertThat(night(cluster, "night-3", 3).expect(2).err()).contains("depot.csv was written after", "--replaces");
-        // Every sum is another, and only the key tells.
-        Files.writeString(file, rows.replace(",3,0", ",7,0"));
-        assertThat(night(cluster, "corrected-3", 3).expect(2).err()).contains("--replaces 'night-3'");
-        // Here only the sums do.
-        Files.writeString(
-                Files.createDirectory(cluster.input().resolve("day=copy")).resolve("other.csv"), rows);
-        assertThat(cluster.run("copied-3", sql("invoices"), "--set", "day=copy")
-                        .expect(2)
-                        .err())
-                .contains("--replaces 'night-3'", "If this is another night");
         Files.setLastModifiedTime(Files.writeString(file, rows), written);
     }
 
@@ -133,18 +119,21 @@ class UpgradeTest {
                 .containsExactly("6,30000");
     }
 
-    private void aRetiredNightAndARollUpAreGuardedToo(RunningCluster cluster) throws IOException {
-        Path resent =
-                Files.createDirectory(cluster.input().resolve("day=resent")).resolve("depot.csv");
-        Files.copy(cluster.input().resolve("day=1/depot.csv"), resent);
-        assertThat(cluster.run("resent", sql("invoices"), "--set", "day=resent")
-                        .expect(2)
-                        .err())
-                .contains("key 'night-1'", "--again this once");
-        String rollUp = """
-                CREATE TABLE invoices AS SELECT next_number('INV', row_number() OVER (ORDER BY customer)) AS no, customer, total
-                FROM read_parquet('published/night-2/invoices/*.parquet')""";
-        assertThat(cluster.run("rolled-up", rollUp).expect(2).err()).contains("key 'night-2'");
+    private void oldNightsAreAdoptedOrSkipped(RunningCluster cluster) throws IOException {
+        List<Object> adopt =
+                List.of("index", "adopt", cluster.pipeline(sql("invoices") + INDEX), "--input", cluster.input());
+        assertThat(declared(cluster, "night-4", 4).expect(2).err()).contains("index adopt");
+        for (int day = 2; day <= 3; day++) {
+            cluster.call(RunningCluster.join(
+                            adopt, "--run=night-" + day, "--set=day=4", "--from=SELECT '" + day + "' AS day"))
+                    .expect(0);
+        }
+        assertThat(declared(cluster, "night-4", 4).expect(2).err()).contains("night-1");
+        assertThat(cluster.call(RunningCluster.join(adopt, "--skip", "--set", "day=4"))
+                        .expect(0)
+                        .out())
+                .contains("night-1");
+        assertThat(declared(cluster, "again-2", 2).expect(2).err()).contains("by 'night-2'");
         assertThat(cluster.run("rates", "CREATE TABLE rates AS SELECT 1 AS rate", "--replaces", "night-2")
                         .expect(2)
                         .err())
@@ -157,29 +146,19 @@ class UpgradeTest {
         ExpectedToFail.because(
                 "a key of 0.2.0 that is repeated in another time zone returns the old result",
                 () -> assertThat(otherZone).isEqualTo(2));
-        Files.writeString(
-                Files.createDirectory(cluster.input().resolve("day=corrected")).resolve("depot.csv"),
-                Files.readString(cluster.input().resolve("day=3/depot.csv")).replace(",3,0", ",7,0"));
-        // The retired night is a doubt of its own.
-        assertThat(cluster.run("corrected", sql("invoices"), "--set", "day=corrected")
-                        .expect(2)
-                        .err())
-                .contains("already billed");
-        Reckon.Result corrected =
-                cluster.run("corrected", sql("invoices"), "--set", "day=corrected", "--replaces", "night-1");
-        assertThat(corrected.expect(2).err()).contains("key 'night-3'", "--again this once");
     }
 
     private void seriesGoOn(RunningCluster cluster) throws IOException {
-        assertThat(table(night(cluster, "night-4", 4).expect(0).json(), "invoices"))
+        assertThat(table(declared(cluster, "night-4", 4).expect(0).json(), "invoices"))
                 .containsExactly("10,0,8000", "11,1,8000", "12,2,8000");
         String credit = "CREATE TABLE credit AS SELECT next_number('CRN', row_number() OVER ()) AS no FROM range(1)";
         assertThat(table(cluster.run("credit", credit).expect(0).json(), "credit"))
                 .containsExactly("9001");
 
         assertThat(rangeOf(cluster.run("orders:1", sql("unbilled")), "ORD")).containsExactly(1L, 5L);
+        String orders = sql("unbilled") + "CREATE UNIQUE INDEX billed_orders ON \"billed orders\" (id);";
         cluster.writeInput("orders/more.parquet", "SELECT range AS id FROM range(5, 7)");
-        assertThat(rangeOf(cluster.run("orders:2", sql("unbilled")), "ORD")).containsExactly(6L, 7L);
+        assertThat(rangeOf(cluster.run("orders:2", orders), "ORD")).containsExactly(6L, 7L);
     }
 
     private static void oldAndNewSumsAreReadTogether(RunningCluster cluster) {
@@ -190,7 +169,8 @@ class UpgradeTest {
     private void anOldNightIsReplaced(RunningCluster cluster) throws IOException {
         Path file = cluster.input().resolve("day=2/depot.csv");
         Files.writeString(file, Files.readString(file).replace("\n23000,0,2,", "\n23000,0,9,"));
-        Reckon.Result corrected = cluster.run("night-2-b", sql("invoices"), "--set", "day=2", "--replaces", "night-2");
+        Reckon.Result corrected =
+                cluster.run("night-2-b", sql("invoices") + INDEX, "--set", "day=2", "--replaces", "night-2");
         assertThat(rangeOf(corrected, "INV")).containsExactly(13L, 15L);
         assertThat(table(totals(cluster, "totals-2").expect(0).json(), "totals"))
                 .containsExactly("9,54007");
@@ -198,6 +178,10 @@ class UpgradeTest {
 
     private Reckon.Result night(RunningCluster cluster, String key, int day) throws IOException {
         return cluster.run(key, sql("invoices"), "--set", "day=" + day);
+    }
+
+    private Reckon.Result declared(RunningCluster cluster, String key, int day) throws IOException {
+        return cluster.run(key, sql("invoices") + INDEX, "--set", "day=" + day);
     }
 
     private static Reckon.Result totals(RunningCluster cluster, String key) {

@@ -9,11 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
@@ -59,13 +59,6 @@ final class Office {
                 + " TIMESTAMP '2027-01-04' + to_seconds(i) AS seen FROM range(" + first + ", " + end + ") events(i)";
     }
 
-    /** A pipeline that numbers the rows. In them, {@code $billed} stands for its own earlier tables. */
-    static String numbered(String rows) {
-        return "CREATE TABLE billed AS SELECT *, next_number('$own', row_number() OVER (ORDER BY id)) AS number FROM (%s);"
-                .formatted(rows.replace(
-                        "$billed", "read_parquet('published/$own-*/billed/*.parquet', columns = {id: 'BIGINT'})"));
-    }
-
     /** Five depots' files of 400 events each, and the customers. */
     void deliver(long firstEvent) {
         for (int depot = 0; depot < 5; depot++) {
@@ -95,18 +88,12 @@ final class Office {
         }
     }
 
-    /** CSV files in a folder for each value of a column, which they do not store. */
-    void writeParts(String folder, String query, String column) throws IOException {
-        Path root = Files.createDirectories(input.resolve(folder));
-        RunningCluster.rows("COPY (%s) TO %s (FORMAT csv, PARTITION_BY %s, OVERWRITE_OR_IGNORE)"
-                .formatted(query, Sql.literal(root.toString()), column));
-        for (var file : FileUtils.listFiles(root.toFile(), null, true)) {
-            Files.setLastModifiedTime(file.toPath(), FileTime.from(Instant.now().minusSeconds(60)));
-        }
-    }
-
     void remove(String path) throws IOException {
         FileUtils.forceDelete(input.resolve(path).toFile());
+    }
+
+    String warehouse() {
+        return cluster.warehouse();
     }
 
     String key(String name) {
@@ -141,9 +128,8 @@ final class Office {
     }
 
     /** Asserts that a new key is refused in favour of the run named "first". */
-    void assertBilled(String sql, Object... fields) {
-        assertThat(refusal("second", sql, fields))
-                .contains("already billed", "--replaces '" + key("first") + "'", "--again");
+    void assertClaimed(String sql, Object... fields) {
+        assertThat(refusal("second", sql, fields)).contains("already claimed", "'" + key("first") + "'", "--replaces");
     }
 
     void retire(String name) {
@@ -157,11 +143,22 @@ final class Office {
 
     /** Runs it through the command. */
     Reckon.Result run(String name, String sql, Object... options) throws IOException {
-        Path file = Files.writeString(input.resolveSibling(key(name) + ".sql"), sql.replace("$own", own));
-        List<Object> arguments = new ArrayList<>(
-                List.of("run", file, "--input", input, "--key", key(name), "--cluster", cluster.folder()));
-        arguments.addAll(List.of(options));
-        return Reckon.call(arguments.toArray());
+        return call(List.of("run", file(sql), "--input", input, "--key", key(name)), options);
+    }
+
+    Reckon.Result adopt(String sql, Object... options) throws IOException {
+        return call(List.of("index", "adopt", file(sql), "--input", input), options);
+    }
+
+    Reckon.Result call(List<?> command, Object... options) {
+        return Reckon.call(Stream.of(command, List.of(options), List.of("--cluster", cluster.folder()))
+                .flatMap(List::stream)
+                .map(word -> word.toString().replace("$own", own))
+                .toArray());
+    }
+
+    private Path file(String sql) throws IOException {
+        return Files.writeString(Files.createTempFile(input.getParent(), own, ".sql"), sql.replace("$own", own));
     }
 
     /** Gives each test an office. */

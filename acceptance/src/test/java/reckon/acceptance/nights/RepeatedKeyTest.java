@@ -87,14 +87,15 @@ class RepeatedKeyTest {
         String sql = """
                 CREATE TABLE billed AS SELECT amount, next_number('$own', row_number() OVER (ORDER BY amount)) AS number
                 FROM read_csv('a.csv', types = {amount: 'VARCHAR'})
-                ANTI JOIN read_parquet('published/$own-*/billed/*.parquet', columns = {amount: 'VARCHAR'}) USING (amount);""";
+                ANTI JOIN claimed('$own_amounts') USING (amount);
+                CREATE UNIQUE INDEX $own_amounts ON billed (amount);""";
         JsonNode first = office.publish("first", sql);
         assertThat(office.publish("first", sql).path("run_id")).isEqualTo(first.path("run_id"));
 
         replace(file, "55.55", "77.55");
         assertThat(RunningCluster.table(office.publish("second", sql), "billed"))
                 .containsExactly("77.55,40001");
-        assertThat(office.refusal("third", sql)).contains("already billed", office.key("second"));
+        assertThat(RunningCluster.table(office.publish("third", sql), "billed")).isEmpty();
     }
 
     @Test

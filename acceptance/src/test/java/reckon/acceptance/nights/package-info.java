@@ -1,2 +1,2 @@
-/** What makes a night the same, and an input complete, on real processes. */
+/** Billing once, repeated keys and complete input, on real processes. */
 package reckon.acceptance.nights;
