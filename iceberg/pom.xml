@@ -7,7 +7,7 @@
     <version>0.9.0</version>
   </parent>
   <artifactId>reckon-iceberg</artifactId>
-  <description>Published runs as Apache Iceberg tables</description>
+  <description>Apache Iceberg tables, as input and for the published runs</description>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>

@@ -55,6 +55,18 @@ def sql(query: str) -> list[str]:
     return shown(result.toArrow().to_pylist()) if result.columns else []
 
 
+def delete_equal(name: str, path: str) -> list[str]:
+    """Spark writes no equality deletes. This commits the entry of such a file, as Flink would."""
+    iceberg = spark._jvm.org.apache.iceberg
+    table = iceberg.spark.Spark3Util.loadIcebergTable(spark._jsparkSession, name)
+    first_field = spark.sparkContext._gateway.new_array(spark._jvm.int, 1)
+    first_field[0] = 1
+    file = iceberg.FileMetadata.deleteFileBuilder(table.spec()).ofEqualityDeletes(first_field)
+    file.withPath(path).withFileSizeInBytes(1).withRecordCount(1)
+    table.newRowDelta().addDeletes(file.build()).commit()
+    return []
+
+
 def appended(table: str, since: str) -> list[str]:
     return shown(spark.read.option("start-snapshot-id", since).table(table).toArrow().to_pylist())
 
@@ -71,10 +83,10 @@ def pinned(catalog: str, namespace: str) -> list[str]:
     return [catalogs[catalog].load_namespace_properties(namespace)["pinned"]]
 
 
-def files(keys_by_path: dict[str, str]) -> list[str]:
+def files(keys_by_path: dict[str, str], with_key: bool = True) -> list[str]:
     return shown(
         [
-            {**row, "run_key": key}
+            {**row, "run_key": key if with_key else None}
             for path, key in keys_by_path.items()
             for row in pq.ParquetFile(path).read().to_pylist()
         ]

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import reckon.coordinator.EarlierInput;
 import reckon.coordinator.PublishedView;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;
@@ -57,6 +58,13 @@ final class ReferenceCommand implements Callable<Integer> {
     @Option(names = "--allow-duplicates", description = "As for run.")
     boolean allowDuplicates;
 
+    @Option(
+            names = "--snapshots-of",
+            paramLabel = "KEY",
+            description = "Read Iceberg tables as that run of the warehouse did.")
+    @Nullable
+    String snapshotsOf;
+
     @Option(names = "--keep-views", description = "Compute each view once instead of at each use.")
     boolean keepViews;
 
@@ -95,6 +103,14 @@ final class ReferenceCommand implements Callable<Integer> {
                 out,
                 pipeline.timeZone,
                 this::plan)) {
+            input.readTablesAsIn(
+                    snapshotsOf == null
+                            ? List.of()
+                            : EarlierInput.of(
+                                    view.orElseThrow(() -> new ReckonException(
+                                            ReckonException.Kind.USAGE,
+                                            "--snapshots-of needs the --warehouse that has that run.")),
+                                    snapshotsOf));
             input.check(
                     pipeline.file.toString(),
                     sql,

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import reckon.coordinator.PublishedView;
 import reckon.coordinator.StandingClaims;
+import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Catalog;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
@@ -86,6 +88,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
         claims.ifPresent(found -> catalog.show(found::filesOf));
         histories = claims.map(found -> new Histories(found::history, waivers)).orElse(Histories.NONE);
         copies = Files.createTempDirectory(Files.createDirectories(out).toRealPath(), ".input-");
+    }
+
+    /** @param paths those that a run has pinned. Other tables are read as they are now. */
+    void readTablesAsIn(Collection<String> paths) {
+        catalog.readTablesWith(new IcebergTables(() -> paths));
     }
 
     /** Refuses what admission would, for its input's sake. Of a pipeline that cannot be bound, the reference run is the judge. */
@@ -179,7 +186,11 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter) {
         record Copy(String glob, Spellings spellings) {}
         List<Copy> made = Parallel.map(
-                IntStream.range(0, source.files().size()).boxed().toList(),
+                IntStream.range(0, source.files().size())
+                        .filter(file -> !source.spec().isTable()
+                                || source.files().get(file).pieces() > 0)
+                        .boxed()
+                        .toList(),
                 Runtime.getRuntime().availableProcessors(),
                 file -> {
                     Path copy = copies.resolve(UUID.randomUUID() + ".parquet");

@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import reckon.api.PipelineRequest;
+import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Catalog;
 import reckon.input.Disputes;
 import reckon.input.InputFiles;
@@ -42,8 +43,12 @@ final class ClusterPlanning {
     private final Disputes disputes;
     private final RemoteSites sites;
     private final String warehouse;
+    private final Records records;
+    private final Majority majority;
 
-    ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse, Records records) {
+    ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse, Records records, Majority majority) {
+        this.records = records;
+        this.majority = majority;
         this.shared = new LocalSite(roots.withoutStagingOf(warehouse));
         this.disputes = new Disputes(records);
         this.sites = sites;
@@ -93,6 +98,7 @@ final class ClusterPlanning {
                             warehouse)
                     : Catalog.shared(spread, request.input(), warehouse);
             catalog.keepTo(paths);
+            catalog.readTablesWith(new IcebergTables(() -> EarlierInput.of(majority, records, request.key())));
             catalog.remember(disputes);
             InputFiles input =
                     new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());

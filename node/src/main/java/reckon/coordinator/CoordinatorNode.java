@@ -69,8 +69,9 @@ public final class CoordinatorNode implements AutoCloseable {
         Folders.deleteIfPossible(scratch);
         sites = new RemoteSites(transport, warehouse);
         Warehouse opened = Warehouse.open(warehouse);
-        ClusterPlanning planning = new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records());
         Majority majority = new Majority(config.id(), ReplicatedLedger.start(config.ledger(), new FromLedger()));
+        ClusterPlanning planning =
+                new ClusterPlanning(sites, config.inputRoots(), warehouse, opened.records(), majority);
         services = new Services(
                 majority,
                 transport,

@@ -2,12 +2,14 @@ package reckon.coordinator;
 
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
+import reckon.iceberg.scan.IcebergTables;
 import reckon.input.Catalog;
 import reckon.input.Delivery;
 import reckon.input.InputFiles;
@@ -24,6 +26,7 @@ import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
 import reckon.planner.rewrite.ReadFields;
+import reckon.planner.rewrite.ScanFilters;
 import reckon.sample.EarlySamples;
 import reckon.sample.SampledStatistics;
 import reckon.sql.BindSettings;
@@ -42,6 +45,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             PublishedView published,
             PlanOptions.Cluster cluster,
             Function<Planning, T> work) {
+        catalog.readTablesWith(new IcebergTables(List::of));
         return with(
                 request,
                 now,
@@ -91,7 +95,7 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
             Delivery delivery,
             Laps laps) {
         try {
-            return Binder.bind(
+            Pipeline bound = Binder.bind(
                     request.file(),
                     RejectTable.addTo(
                             request.sql(),
@@ -101,11 +105,26 @@ public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions opt
                         delivery.foresee(specs);
                         catalog.foresee(specs);
                     }),
-                    spec -> laps.time("pinning", () -> samples.begin(catalog.pin(spec))));
+                    spec -> laps.time(
+                            "pinning",
+                            () -> spec.isTable() ? catalog.outline(spec) : samples.begin(catalog.pin(spec))));
+            return bound.sources().stream().anyMatch(source -> source.spec().isTable())
+                    ? laps.time("tables", () -> withFilesOfTables(bound, catalog))
+                    : bound;
         } catch (ReckonException e) {
             delivery.requireListedFiles();
             throw catalog.explain(e, request.sql());
         }
+    }
+
+    /** A table may hold years, of which a night reads one day. */
+    private static Pipeline withFilesOfTables(Pipeline bound, Catalog catalog) {
+        ScanFilters filters = new ScanFilters(bound);
+        List<Source> sources = new ArrayList<>();
+        for (Source source : bound.sources()) {
+            sources.add(source.spec().isTable() ? catalog.pin(source.spec(), filters.of(sources.size())) : source);
+        }
+        return bound.withSources(List.copyOf(sources));
     }
 
     private static void requireCounted(PipelineRequest request, Delivery delivery, List<Source> sources) {

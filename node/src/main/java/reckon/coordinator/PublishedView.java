@@ -67,6 +67,10 @@ public final class PublishedView {
         return runs.indexes().history(index, key, replaces);
     }
 
+    PublishedRuns runs() {
+        return runs;
+    }
+
     Warehouse warehouse() {
         return warehouse;
     }

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import reckon.plan.index.Claims;
 
 /**
- * A call of read_parquet or read_csv, with its arguments evaluated.
+ * A call of read_parquet, read_csv or iceberg_scan, with its arguments evaluated.
  *
  * @param globs relative to the run's input
  * @param options each named argument, in lower case, with its value as constant SQL
@@ -15,6 +15,13 @@ import reckon.plan.index.Claims;
 public record SourceSpec(Format format, List<String> globs, SortedMap<String, String> options, boolean published) {
     /** The option of a read_csv that gives not its rows, but those that store_rejects leaves out of them. */
     public static final String REJECTS = "reject_errors";
+
+    /** The option of an iceberg_scan. Its one glob names a table, whose metadata lists the Parquet files. */
+    public static final String TABLE = "iceberg_scan";
+
+    public boolean isTable() {
+        return format == Format.PARQUET && !published && options.containsKey(TABLE);
+    }
 
     /** Whether it reads the keys of a unique index, and no table. */
     public boolean readsClaims() {

@@ -17,10 +17,16 @@ record FileReads(Session session) {
     static final String PUBLISHED = "published/";
 
     private static final Map<String, Format> FUNCTIONS = Map.of(
-            "read_parquet", Format.PARQUET,
-            "parquet_scan", Format.PARQUET,
-            "read_csv", Format.CSV,
-            "read_csv_auto", Format.CSV);
+            "read_parquet",
+            Format.PARQUET,
+            "parquet_scan",
+            Format.PARQUET,
+            SourceSpec.TABLE,
+            Format.PARQUET,
+            "read_csv",
+            Format.CSV,
+            "read_csv_auto",
+            Format.CSV);
     private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(parquet|[ct]sv(\\.gz|\\.zst)?)");
 
     /**
@@ -44,8 +50,10 @@ record FileReads(Session session) {
             Format format = FUNCTIONS.get(body.callAt(index));
             if (format != null) {
                 int last = body.closing(index + 1);
+                SourceSpec spec =
+                        call(format, body.items(index + 1), body.at(index).line());
                 reads.add(new FileRead(
-                        call(format, body.items(index + 1), body.at(index).line()), index, last, ""));
+                        body.callAt(index).equals(SourceSpec.TABLE) ? asTable(spec) : spec, index, last, ""));
                 index = last;
             }
             namesFile |= FILE_NAME.matcher(body.at(index).text()).matches();
@@ -114,6 +122,15 @@ record FileReads(Session session) {
             options.put(argument.at(0).name(), constant(argument.slice(value, argument.size())));
         }
         return spec(format, paths(arguments.getFirst()), options, line);
+    }
+
+    private static SourceSpec asTable(SourceSpec call) {
+        if (call.globs().size() != 1 || call.published()) {
+            throw new Refusal("iceberg_scan reads one table of the run's input");
+        }
+        SortedMap<String, String> options = new TreeMap<>(call.options());
+        options.put(SourceSpec.TABLE, "true");
+        return new SourceSpec(call.format(), call.globs(), options, false);
     }
 
     private List<String> paths(Fragment argument) {

@@ -24,7 +24,9 @@ import reckon.input.InputSite.Survey;
 import reckon.input.InputSite.SurveyRequest;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
+import reckon.input.table.Tables;
 import reckon.plan.Column;
+import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
@@ -47,6 +49,8 @@ public final class Catalog implements AutoCloseable {
     private final Map<SourceSpec, List<AgreedFile>> delivered = new HashMap<>();
     private final List<Path> samples = new ArrayList<>();
     private Function<SourceSpec, List<PublishedFile>> published = _ -> List.of();
+    private final Map<SourceSpec, TableSource> opened = new HashMap<>();
+    private Optional<Tables> tables = Optional.empty();
     private Predicate<String> wanted = _ -> true;
     private Optional<Disputes> disputes = Optional.empty();
 
@@ -90,6 +94,10 @@ public final class Catalog implements AutoCloseable {
         wanted = paths;
     }
 
+    public synchronized void readTablesWith(Tables reader) {
+        tables = Optional.of(reader);
+    }
+
     /** Shares with other admissions which copies were seen to differ. */
     public synchronized void remember(Disputes known) {
         disputes = Optional.of(known);
@@ -98,7 +106,7 @@ public final class Catalog implements AutoCloseable {
     /** Surveys sources that are about to be pinned, so that the slowest machine is waited for only once. */
     public synchronized void foresee(List<SourceSpec> specs) {
         List<SurveyRequest> requests = specs.stream()
-                .filter(spec -> isOnMachines(spec) && !spec.listsRejects())
+                .filter(spec -> isOnMachines(spec) && !spec.listsRejects() && !spec.isTable())
                 .distinct()
                 .map(spec -> new SurveyRequest(input, spec))
                 .toList();
@@ -116,7 +124,29 @@ public final class Catalog implements AutoCloseable {
         return machines.account();
     }
 
+    /** A table's columns alone. Its files are to be pinned once it is known which of its rows are wanted. */
+    public synchronized Source outline(SourceSpec table) {
+        return open(table).outline();
+    }
+
+    /** Leaves out files of the table that have no passing row. */
+    public synchronized Source pin(SourceSpec table, Expr filter) {
+        return pinned.computeIfAbsent(table, _ -> open(table).pin(filter));
+    }
+
+    private TableSource open(SourceSpec table) {
+        if (isOnMachines(table)) {
+            throw new ReckonException(
+                    USAGE, "iceberg_scan needs an input that every node can read, and not the workers' own disks.");
+        }
+        InputFiles files = new InputFiles(input, shared, new TreeMap<>());
+        return opened.computeIfAbsent(table, _ -> new TableSource(table, tables.orElseThrow(), files, database));
+    }
+
     public synchronized Source pin(SourceSpec spec) {
+        if (spec.isTable()) {
+            return pin(spec, Expr.Literal.TRUE);
+        }
         if (spec.listsRejects()) {
             pin(spec.rejecting());
         }

@@ -63,10 +63,8 @@ public final class Delivery {
 
     /** Looks for the markers before any source is listed, or one could arrive in between and vouch for a short list. */
     public void foresee(List<SourceSpec> specs) {
-        List<Glob> globs = specs.stream()
-                .filter(spec -> !spec.published())
-                .flatMap(spec -> Glob.allOf(spec).stream())
-                .toList();
+        List<Glob> globs =
+                specs.stream().flatMap(spec -> globsOf(spec).stream()).toList();
         found.putAll(files.sizesOf(expected.keySet().stream()
                 .filter(path -> globs.stream().noneMatch(glob -> glob.matches(path)))
                 .toList()));
@@ -90,8 +88,7 @@ public final class Delivery {
                 .forEach(path -> faults.add(path + " is not in the list"));
         Set<String> read = InputRecord.pinnedFiles(sources).keySet();
         List<Glob> globs = sources.stream()
-                .filter(source -> !source.spec().published())
-                .flatMap(source -> Glob.allOf(source.spec()).stream())
+                .flatMap(source -> globsOf(source.spec()).stream())
                 .toList();
         expected.keySet().stream()
                 .filter(path -> !read.contains(path))
@@ -110,9 +107,14 @@ public final class Delivery {
         return pipeline.withSources(Lists.map(pipeline.sources(), comparison::withComparedCopies));
     }
 
+    /** A table says itself which files it has, so those that are listed are only markers. */
+    private static List<Glob> globsOf(SourceSpec spec) {
+        return spec.published() || spec.isTable() ? List.of() : Glob.allOf(spec);
+    }
+
     /** Whether the list says which files this source has. */
     public boolean isListed(Source source) {
-        List<Glob> globs = source.spec().published() ? List.of() : Glob.allOf(source.spec());
+        List<Glob> globs = globsOf(source.spec());
         return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
     }
 

@@ -18,6 +18,7 @@ public interface InputSite {
 
     /**
      * @param root a folder or an {@code s3://} address
+     * @param spec of a table, one that has the paths of its files for globs
      * @param published the files of a source that reads earlier runs, each once and sorted by path
      * @param listed if the asker has made the listing, the objects of it to describe, sorted by path
      */

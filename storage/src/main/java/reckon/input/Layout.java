@@ -32,6 +32,7 @@ public record Layout(
      * @param unit of a duration in Parquet
      * @param whyText for a column of CSV that was detected as text
      * @param fractions for one that was detected as numbers, some of those that are not whole, as they are spelt
+     * @param ids in a table's file, its field id, and until {@link FieldIds} has renamed it also those within it
      */
     public record Field(
             String name,
@@ -40,7 +41,19 @@ public record Layout(
             long bytes,
             @Nullable String unit,
             @Nullable TextReason whyText,
-            List<String> fractions) {
+            List<String> fractions,
+            List<Integer> ids) {
+        public Field(
+                String name,
+                Type type,
+                int votes,
+                long bytes,
+                @Nullable String unit,
+                @Nullable TextReason whyText,
+                List<String> fractions) {
+            this(name, type, votes, bytes, unit, whyText, fractions, List.of());
+        }
+
         public Field(
                 String name, Type type, int votes, long bytes, @Nullable String unit, @Nullable TextReason whyText) {
             this(name, type, votes, bytes, unit, whyText, List.of());
@@ -51,7 +64,11 @@ public record Layout(
         }
 
         Field withCounts(int otherVotes, long otherBytes) {
-            return new Field(name, type, otherVotes, otherBytes, unit, whyText, fractions);
+            return new Field(name, type, otherVotes, otherBytes, unit, whyText, fractions, ids);
+        }
+
+        Field as(String otherName, Type otherType, List<Integer> otherIds) {
+            return new Field(otherName, otherType, votes, bytes, unit, whyText, fractions, otherIds);
         }
     }
 

@@ -25,7 +25,11 @@ final class Listing {
     private static final int MAX_NAMED = 5;
 
     /** Only its log says which files of such a table are current, and which of their rows are deleted. */
-    private record TableFormat(String name, String log, Pattern entry) {}
+    private record TableFormat(String name, String log, Pattern entry, String wayOn) {
+        TableFormat(String name, String log, Pattern entry) {
+            this(name, log, entry, "Export the table to plain Parquet files in another folder.");
+        }
+    }
 
     /** Its partitions have any names, as {@code 2027/01/04}. */
     private static final TableFormat HUDI = new TableFormat("a Hudi table", ".hoodie/", Pattern.compile(""));
@@ -39,7 +43,10 @@ final class Listing {
     private static final List<TableFormat> TABLE_FORMATS = List.of(
             new TableFormat("a Delta table", "_delta_log/", Pattern.compile("")),
             new TableFormat(
-                    "an Iceberg table", "metadata/", Pattern.compile("\\.metadata\\.json|^version-hint\\.text")),
+                    "an Iceberg table",
+                    "metadata/",
+                    Pattern.compile("\\.metadata\\.json|^version-hint\\.text"),
+                    "Read it with iceberg_scan."),
             HUDI,
             new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
             SPARK_STREAM);
@@ -168,6 +175,6 @@ final class Listing {
                 .findFirst()
                 .map(folder -> "'" + glob + "' reads from " + format.name() + ", as " + folder + format.log()
                         + " shows. Its folder also holds removed and uncommitted rows, which Reckon cannot tell from"
-                        + " the current ones. Export the table to plain Parquet files in another folder.");
+                        + " the current ones. " + format.wayOn());
     }
 }

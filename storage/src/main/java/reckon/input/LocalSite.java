@@ -86,6 +86,9 @@ public final class LocalSite implements InputSite, AutoCloseable {
     }
 
     private List<Store.Entry> entriesOf(SurveyRequest request, Store store, Consumer<Unreadable> onForeign) {
+        if (request.spec().isTable()) {
+            return TableFolder.entries(store, request.spec().globs());
+        }
         List<Glob> globs = Glob.allOf(request.spec());
         try {
             return request.spec().published()

@@ -6,8 +6,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
 import reckon.columns.BatchStream;
 import reckon.columns.Queries;
+import reckon.input.parquet.LiveRows;
 import reckon.input.parquet.LocalCopy;
 import reckon.input.parquet.MixedRows;
 import reckon.input.parquet.ParquetRows;
@@ -35,6 +38,7 @@ final class ParquetPieces implements Pieces {
     private final Footer footer;
     private final byte[] footerBytes;
     private final ByteRange footerRange;
+    private @Nullable Roaring64NavigableMap deleted;
 
     ParquetPieces(Pin pin, OpenFile file) {
         this(pin, file, Footer.bytesOf(file));
@@ -51,6 +55,11 @@ final class ParquetPieces implements Pieces {
         footer = Footer.parse(bytes, Integer.MAX_VALUE);
         footerRange = new ByteRange(file.size() - bytes.length, file.size());
         JoinedFiles.refuse(file, footer, footerRange.start());
+    }
+
+    /** @param positions of rows in the file, which only samples still have */
+    void leaveOut(Roaring64NavigableMap positions) {
+        deleted = positions;
     }
 
     @Override
@@ -71,14 +80,18 @@ final class ParquetPieces implements Pieces {
                 theirs.add(wanted.get(i));
             }
         }
-        if (theirs.isEmpty() || groups.isEmpty()) {
-            return new ParquetRows(file, groups, ours, test, workspace);
-        }
-        return new MixedRows(
-                new ParquetRows(file, groups, ours, _ -> true, workspace),
-                () -> query(first, end, theirs, workspace, queries),
-                String.join(" or ", theirs.stream().map(StoredColumn::name).toList()),
-                places);
+        boolean isAllOurs = theirs.isEmpty() || groups.isEmpty();
+        ParquetRows own = new ParquetRows(file, groups, ours, isAllOurs ? test : _ -> true, workspace);
+        FileRows rows = isAllOurs
+                ? own
+                : new MixedRows(
+                        own,
+                        () -> query(first, end, theirs, workspace, queries),
+                        String.join(
+                                " or ", theirs.stream().map(StoredColumn::name).toList()),
+                        places);
+        long start = rowsBefore(first);
+        return deleted == null ? rows : new LiveRows(rows, () -> start + own.position(), deleted.getLongIterator());
     }
 
     /** Whether its writer is known to give every page a checksum. */
@@ -116,7 +129,13 @@ final class ParquetPieces implements Pieces {
         Layout.Field stored = pin.layout().fields().get(column.position());
         return stored.votes() == 0
                 ? Conversion.ofUntyped(value, columnOf(column), column.type())
-                : Conversion.of(value, columnOf(column), calendar, stored.type(), column.type());
+                : Conversion.of(
+                        value,
+                        columnOf(column),
+                        calendar,
+                        stored.type(),
+                        column.type(),
+                        !stored.ids().isEmpty());
     }
 
     @Override

@@ -22,6 +22,7 @@ import reckon.parquet.JoinedFiles;
 import reckon.parquet.ParquetColumn;
 import reckon.parquet.Trailer;
 import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
 import reckon.plan.SourceSpec.Format;
 import reckon.plan.Type;
 import reckon.sql.Sql;
@@ -37,6 +38,7 @@ final class ParquetSurvey {
     private final Store store;
     private final SortedMap<String, String> options;
     private final Database database;
+    private final boolean ofTable;
     private final Map<List<Object>, Group> groups = new HashMap<>();
     private long schemaBytes;
 
@@ -71,6 +73,7 @@ final class ParquetSurvey {
     }
 
     ParquetSurvey(Store store, ReadOptions options, Database database) {
+        ofTable = options.has(SourceSpec.TABLE);
         this.store = store;
         this.options = options.ofOneFile(Format.PARQUET);
         this.database = database;
@@ -151,7 +154,9 @@ final class ParquetSurvey {
                     type.isPresent() && !StoredTypes.holdsNothing(column) ? group.filesWithRows : 0,
                     group.storedBytes[position],
                     group.units.get(column.name()),
-                    null));
+                    null,
+                    List.of(),
+                    ofTable ? column.fieldIds() : List.of()));
         }
         return new Layout(fields, options, null);
     }

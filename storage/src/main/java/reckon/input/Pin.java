@@ -85,7 +85,7 @@ public record Pin(
         int position = layout.positionOf(name);
         Layout.Field stored = layout.fields().get(position);
         // CSV has no types of its own; each value is checked as it is converted.
-        if (format == Format.PARQUET && stored.votes() > 0 && !fits(stored.type(), type)) {
+        if (format == Format.PARQUET && stored.votes() > 0 && !fits(FieldIds.withoutDropped(stored.type()), type)) {
             throw new ReckonException(
                     DATA,
                     file.path() + " has the column " + Sql.identifier(name) + " as " + StoredTypes.shown(stored.type())

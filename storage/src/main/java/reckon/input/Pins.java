@@ -149,7 +149,8 @@ final class Pins {
         int start = file * (LAYOUT_DIGITS + TIME_DIGITS);
         int time = start + LAYOUT_DIGITS;
         Layout layout = decode(entry(LAYOUT + Integer.parseInt(entry(FILES), start, time, RADIX)));
-        SortedMap<String, String> constants = new TreeMap<>();
+        SortedMap<String, String> constants =
+                new TreeMap<>(TableSource.Extras.of(source, file).constants());
         SortedMap<String, String> folderKeys = new TreeMap<>();
         if (Boolean.parseBoolean(entry(HIVE))) {
             HivePartitions.keysOf(pinned.path()).forEach((name, value) -> folderKeys.put(Layout.keyOf(name), value));

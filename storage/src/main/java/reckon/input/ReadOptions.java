@@ -78,6 +78,7 @@ public final class ReadOptions {
             String name = ALIASES.getOrDefault(given, given);
             if (OF_THE_SOURCE.contains(name)
                     || ofTheFormat.contains(name)
+                    || (spec.isTable() && name.equals(SourceSpec.TABLE))
                     || (spec.published() && name.equals("columns"))) {
                 values.put(name, value);
             } else if (!WITHOUT_EFFECT.contains(name) && !(name.equals("ignore_errors") && !isTrue(value))) {

@@ -117,6 +117,11 @@ final class SplitQueue implements AutoCloseable {
                     && file.checksum() != published.get()) {
                 throw new Failures.Changed("it no longer has the bytes that were published. Restore it from a backup");
             }
+            var deletes =
+                    TableSource.Extras.of(source, splits.get(index).file()).deletes();
+            if (!deletes.isEmpty()) {
+                ((ParquetPieces) pieces).leaveOut(DeletedRows.of(store, deletes));
+            }
             return new Opened(pin, file, pieces);
         } catch (RuntimeException e) {
             file.close();

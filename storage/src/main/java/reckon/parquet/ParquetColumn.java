@@ -11,13 +11,15 @@ import reckon.plan.Type.Kind;
  *
  * @param flat null if only DuckDB can tell its type and read it
  * @param signature of its whole subtree, so that equal columns have equal types even where only DuckDB knows them
+ * @param fieldIds those that its writer gave to it and to the fields within it, in the order of the schema
  */
 public record ParquetColumn(
         String name,
         int firstLeaf,
         List<Leaf> leaves,
         @Nullable Flat flat,
-        long signature) {
+        long signature,
+        List<Integer> fieldIds) {
     /**
      * @param width the bytes of one PLAIN value, where that is fixed
      * @param storedScale the digits after the point of a decimal as it is stored
@@ -59,6 +61,6 @@ public record ParquetColumn(
         };
         return Optional.ofNullable(stored)
                 .map(how -> new Flat(type, how, flat.width, flat.optional, flat.storedScale))
-                .map(widened -> new ParquetColumn(name, firstLeaf, leaves, widened, signature));
+                .map(widened -> new ParquetColumn(name, firstLeaf, leaves, widened, signature, fieldIds));
     }
 }

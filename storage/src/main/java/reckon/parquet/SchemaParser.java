@@ -76,6 +76,7 @@ final class SchemaParser {
     private int scale;
     private boolean hasScale;
     private int precision;
+    private @Nullable Integer fieldId;
     private int logical = ABSENT;
     private boolean utc;
     private int unit;
@@ -94,10 +95,12 @@ final class SchemaParser {
             int start = thrift.position;
             SchemaParser top = new SchemaParser(thrift);
             List<Leaf> leaves = new ArrayList<>();
-            elementsLeft -= top.readSubtree(thrift, leaves, 0);
+            List<Integer> ids = new ArrayList<>();
+            elementsLeft -= top.readSubtree(thrift, leaves, ids, 0);
             CRC32C signature = new CRC32C();
             signature.update(thrift.bytes, start, thrift.position - start);
-            columns.add(new ParquetColumn(top.name, firstLeaf, List.copyOf(leaves), top.flat(), signature.getValue()));
+            columns.add(new ParquetColumn(
+                    top.name, firstLeaf, List.copyOf(leaves), top.flat(), signature.getValue(), List.copyOf(ids)));
             firstLeaf += leaves.size();
         }
         if (elementsLeft != 0 || columns.size() != count) {
@@ -107,9 +110,12 @@ final class SchemaParser {
     }
 
     /** Returns the number of its elements, with this one. */
-    private int readSubtree(Thrift thrift, List<Leaf> leaves, int depth) {
+    private int readSubtree(Thrift thrift, List<Leaf> leaves, List<Integer> ids, int depth) {
         if (depth > MAX_DEPTH) {
             throw new MalformedParquetException("a column is nested more than " + MAX_DEPTH + " levels deep");
+        }
+        if (fieldId != null) {
+            ids.add(fieldId);
         }
         if (children <= 0) {
             leaves.add(leaf());
@@ -120,7 +126,7 @@ final class SchemaParser {
             member.mayBeLegacyStruct = (converted == LIST || logical == LOGICAL_LIST)
                     && (member.name.equals("array") || member.name.equals(name + "_tuple"));
             int first = leaves.size();
-            elements += member.readSubtree(thrift, leaves, depth + 1);
+            elements += member.readSubtree(thrift, leaves, ids, depth + 1);
             if (mayBeLegacyStruct && children == 1 && member.repetition != REPEATED) {
                 Collections.fill(leaves.subList(first, leaves.size()), Leaf.IN_LEGACY_LIST);
             }
@@ -163,6 +169,7 @@ final class SchemaParser {
                     hasScale = true;
                 }
                 case 8 -> precision = thrift.integer();
+                case 9 -> fieldId = (int) thrift.numberOr(ABSENT);
                 case 10 -> readLogicalType(thrift);
                 default -> thrift.skip();
             }

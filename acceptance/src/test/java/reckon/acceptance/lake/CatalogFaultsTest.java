@@ -60,7 +60,7 @@ class CatalogFaultsTest {
 
     @Test
     void readersSeeWholeNightsAndNeverAnOlderSnapshot(@TempDir Path folder) throws IOException {
-        try (Lakehouse started = Lakehouse.inFolder(folder)) {
+        try (Lakehouse started = Lakehouse.inFolder(folder, Map.of())) {
             house = started;
             house.call("namespace", "create", "billing", "night-*").expect(0);
             publish("night-0", null);

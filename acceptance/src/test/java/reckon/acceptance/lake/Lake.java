@@ -3,6 +3,7 @@ package reckon.acceptance.lake;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -17,6 +18,7 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
     Readers readers;
     Lakehouse folder;
     Lakehouse bucket;
+    LakeCatalog rest;
     private ExtensionContext owner;
 
     @Override
@@ -30,10 +32,22 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
         scratch = Files.createTempDirectory("reckon-lake");
         Credentials credentials = Certificates.create(scratch.resolve("credentials"), List.of());
         readers = new Readers(scratch.resolve("readers"), credentials.authorities());
-        folder = Lakehouse.inFolder(scratch.resolve("folder"));
+        rest = new LakeCatalog();
+        folder = Lakehouse.inFolder(scratch.resolve("folder"), rest.environment());
         bucket = Lakehouse.inBucket(scratch.resolve("bucket"), credentials);
         readers.attach(folder.catalog(), folder.settings());
         readers.attach(bucket.catalog(), bucket.settings());
+        readers.attach("lake", Map.of("type", "hadoop", "warehouse", tables().toString()));
+    }
+
+    /** Where Spark writes those of its catalog {@code lake}. */
+    Path tables() {
+        return scratch.resolve("lake");
+    }
+
+    /** The rows that a run has published as a table, as the readers show them. */
+    List<String> rowsOf(Map<String, Map<String, String>> files, String table) {
+        return readers.call("files", files.get(table), false);
     }
 
     Lakehouse named(String catalog) {
@@ -43,7 +57,8 @@ final class Lake implements BeforeAllCallback, AfterAllCallback {
     @Override
     public void afterAll(ExtensionContext context) {
         if (context.equals(owner)) {
-            try (var _ = folder;
+            try (var _ = rest;
+                    var _ = folder;
                     var _ = bucket;
                     var _ = readers) {
                 owner = null;

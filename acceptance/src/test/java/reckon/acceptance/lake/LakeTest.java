@@ -17,5 +17,11 @@ class LakeTest {
     class Nights extends ServedNightsCases {}
 
     @Nested
+    class Scans extends ScanCases {}
+
+    @Nested
+    class Snapshots extends PinnedSnapshotCases {}
+
+    @Nested
     class Types extends ServedTypesCases {}
 }

@@ -30,8 +30,8 @@ import tools.jackson.databind.JsonNode;
 record Lakehouse(String catalog, LocalCluster cluster, Map<String, String> environment) implements AutoCloseable {
     private static final Layout.Size SIZE = new Layout.Size(1, 2, "900m");
 
-    static Lakehouse inFolder(Path folder) throws IOException {
-        return new Lakehouse("folder", new LocalCluster(folder), Map.of()).start();
+    static Lakehouse inFolder(Path folder, Map<String, String> environment) throws IOException {
+        return new Lakehouse("folder", new LocalCluster(folder), environment).start();
     }
 
     /** Its coordinators have a host name, so they speak TLS. */
@@ -114,7 +114,7 @@ record Lakehouse(String catalog, LocalCluster cluster, Map<String, String> envir
         Map<String, String> settings = new TreeMap<>(
                 Map.of("type", "rest", "token", cluster.credentials().token()));
         settings.put("uri", uri.replaceFirst("//[^/]+", "//" + follower.replace("alpha", "localhost")));
-        if (!environment.isEmpty()) {
+        if (environment.containsKey("AWS_ACCESS_KEY_ID")) {
             settings.put("s3.access-key-id", environment.get("AWS_ACCESS_KEY_ID"));
             settings.put("s3.secret-access-key", environment.get("AWS_SECRET_ACCESS_KEY"));
         }

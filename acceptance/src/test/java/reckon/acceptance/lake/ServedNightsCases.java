@@ -32,7 +32,7 @@ abstract class ServedNightsCases {
         settle(house, "night-5", sql, 5, 5);
         String before = readers.call("pinned", catalog, "billing").getFirst();
         settle(house, "night-6", sql, 6, 6);
-        settle(house, "fix 100%/ü", wider, 5, 7, "--replaces", "night-5", "--again");
+        settle(house, "fix 100%/ü", wider, 5, 7, "--replaces", "night-5");
         house.publish("report", "CREATE TABLE invoices AS SELECT 'of no night' AS entity");
 
         List<String> earlier = readers.call(
@@ -64,7 +64,7 @@ abstract class ServedNightsCases {
                         key,
                         sql,
                         input,
-                        Stream.concat(Stream.of("--set=day=2027-01-0" + day), Stream.of(options))
+                        Stream.concat(Stream.of("--set=day=2027-01-0" + day, "--again"), Stream.of(options))
                                 .toArray())
                 .expect(0);
     }

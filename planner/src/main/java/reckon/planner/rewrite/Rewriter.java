@@ -34,6 +34,16 @@ public final class Rewriter {
         return new Rewritten(rewriter.pipeline, rewriter.context.notes());
     }
 
+    /** Only so far that each filter is as near to its scan as it can be. */
+    static Pipeline withFiltersMoved(Pipeline pipeline) {
+        PlanOptions options =
+                PlanOptions.defaults(new PlanOptions.Cluster(1, 1, 1, 1L << 30)).allowingGaps();
+        Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, Statistics.NONE, options));
+        rewriter.fixMeaning();
+        rewriter.moveFilters();
+        return rewriter.pipeline;
+    }
+
     /** Settles all that SQL leaves open, from the pipeline as written, so that no rule can change a result. */
     private void fixMeaning() {
         run(DropUnreadViews::apply);

@@ -23,6 +23,7 @@ public final class ParquetRows implements FileRows {
 
     private final OpenFile file;
     private final List<RowGroup> groups = new ArrayList<>();
+    private final List<Long> groupStarts = new ArrayList<>();
     private final List<ParquetColumn> columns;
     private final Workspace workspace;
     private final List<ColumnReader> readers = new ArrayList<>();
@@ -37,12 +38,15 @@ public final class ParquetRows implements FileRows {
     public ParquetRows(
             OpenFile file, List<RowGroup> groups, List<ParquetColumn> columns, PieceTest test, Workspace workspace) {
         this.file = file;
+        long start = 0;
         for (RowGroup group : groups) {
             if (test.mayPass(column -> group.bounds(columns.get(column)))) {
                 this.groups.add(group);
+                groupStarts.add(start);
             } else {
                 skippedRows += group.rows();
             }
+            start += group.rows();
         }
         this.columns = columns;
         this.workspace = workspace;
@@ -70,6 +74,11 @@ public final class ParquetRows implements FileRows {
         firstRow = endRow;
         endRow = Math.min(groupRows, firstRow + Math.min(maxRows, maxWindowRows));
         return (int) (endRow - firstRow);
+    }
+
+    /** Of the current window's first row, among those of all row groups that it was given. */
+    public long position() {
+        return groupStarts.get(nextGroup - 1) + firstRow;
     }
 
     @Override

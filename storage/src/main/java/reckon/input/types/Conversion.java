@@ -32,11 +32,15 @@ public final class Conversion {
         this.calendar = calendar;
     }
 
-    /** @param from its {@link StoredTypes stored type} */
-    public static String of(String value, ParquetColumn column, LegacyCalendar calendar, Type from, Type to) {
+    /**
+     * @param from its {@link StoredTypes stored type}
+     * @param isRenamed whether the fields of that may have other names than in the file
+     */
+    public static String of(
+            String value, ParquetColumn column, LegacyCalendar calendar, Type from, Type to, boolean isRenamed) {
         Conversion conversion = new Conversion(column, calendar);
         String sql = conversion.convert(value, from, to);
-        return cast(conversion.onlyCasts && from.equals(to) ? value : sql, to);
+        return cast(conversion.onlyCasts && from.equals(to) && !isRenamed ? value : sql, to);
     }
 
     /** For a column without a stored type, which can be read only as long as it has no value. */
@@ -93,9 +97,13 @@ public final class Conversion {
         for (int field = 0; field < stored.size(); field++) {
             int place = keys.indexOf(stored.get(field));
             String member = "struct_extract_at(" + value + ", " + (field + 1) + ")";
-            fields.set(
-                    place,
-                    convert(member, from.children().get(field), to.children().get(place)));
+            Type own = from.children().get(field);
+            // A field that its table has dropped has no place, but its leaves must be passed.
+            String converted =
+                    convert(member, own, place < 0 ? own : to.children().get(place));
+            if (place >= 0) {
+                fields.set(place, converted);
+            }
         }
         Iterator<String> named = names.iterator();
         return "CASE WHEN " + value + " IS NOT NULL THEN struct_pack("

@@ -1,0 +1,123 @@
+package reckon.acceptance.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.lake.LakeTest.LAKE;
+import static reckon.acceptance.lake.ScanCases.spark;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import reckon.acceptance.cluster.Reckon;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.client.Client;
+import reckon.plan.Json;
+
+/** Which snapshot of a table a run reads. */
+abstract class PinnedSnapshotCases {
+    private static List<String> ids(String key, String sql) {
+        return RunningCluster.table(
+                LAKE.folder.run(key, sql, LAKE.tables()).expect(0).json(), "t");
+    }
+
+    private static List<String> reference(String sql, Object... options) throws IOException {
+        Path out = Files.createTempDirectory(LAKE.scratch, "reference");
+        Path file = Files.writeString(LAKE.scratch.resolve("reference.sql"), sql);
+        String warehouse = LAKE.folder.cluster().warehouse();
+        Reckon.call(Stream.concat(
+                                Stream.of(
+                                        "reference",
+                                        file,
+                                        "--input",
+                                        LAKE.tables(),
+                                        "--out",
+                                        out,
+                                        "--warehouse",
+                                        warehouse),
+                                Stream.of(options))
+                        .toArray())
+                .expect(0);
+        return RunningCluster.rows("FROM '" + out + "/t/*.parquet' ORDER BY ALL");
+    }
+
+    /** The run waits for two writers of what it reads, and is planned again when the second has published. */
+    @Test
+    void aRunKeepsItsSnapshotWhileItWaitsWhenItIsRepeatedAndForTheReference() throws IOException {
+        spark(
+                "moving",
+                "CREATE TABLE @ TBLPROPERTIES ('write.delete.mode' = 'merge-on-read') AS SELECT * FROM range(0, 4, 1, 1)");
+        LAKE.folder.publish("paid-0", "CREATE TABLE paid AS SELECT 0::BIGINT AS id");
+        String sql =
+                "CREATE TABLE t AS FROM iceberg_scan('db/moving') ANTI JOIN 'published/paid-*/paid/*.parquet' USING (id)";
+        Client client = LAKE.folder.cluster().client(Duration.ofMinutes(2));
+        for (List<String> run : List.of(
+                List.of("paid-never", "CREATE TABLE paid AS SELECT max(range % 7) AS id FROM range(1000000000000)"),
+                List.of("paid-1", "CREATE TABLE paid AS SELECT 1::BIGINT AS id"),
+                List.of("moving", sql))) {
+            client.post(
+                    "/v1/runs",
+                    Map.of(
+                            "key",
+                            run.getFirst(),
+                            "sql",
+                            run.getLast(),
+                            "input",
+                            LAKE.tables().toString()));
+        }
+        spark("moving", "DELETE FROM @ WHERE id = 2; INSERT INTO @ VALUES (9)");
+        assertThat(client.get(Client.runPath("moving"))
+                        .orElseThrow()
+                        .path("state")
+                        .asString())
+                .isEqualTo("queued");
+        LAKE.folder.call("cancel", "paid-never").expect(0);
+
+        assertThat(ids("moving", sql)).containsExactly("2", "3");
+        assertThat(ids("moving", sql)).containsExactly("2", "3");
+        assertThat(reference(sql, "--snapshots-of", "moving")).containsExactly("2", "3");
+        assertThat(reference(sql)).containsExactly("3", "9");
+        assertThat(ids("moved", sql)).containsExactly("3", "9");
+
+        String first = LAKE.readers
+                .spark("SELECT snapshot_id FROM lake.db.moving.snapshots WHERE parent_id IS NULL")
+                .getFirst();
+        assertThat(ids(
+                        "first",
+                        "CREATE TABLE t AS FROM iceberg_scan('db/moving', snapshot_from_id = "
+                                + Json.TEXT.readTree(first).path("snapshot_id") + ")"))
+                .containsExactly("0", "1", "2", "3");
+    }
+
+    @Test
+    void aCatalogSaysWhichVersionIsCurrent() throws IOException {
+        spark("managed", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1); INSERT INTO @ VALUES (2)");
+        Path metadata = LAKE.tables().resolve("db/managed/metadata");
+        Files.delete(metadata.resolve("version-hint.text"));
+        for (int version = 1; version <= 3; version++) {
+            Files.move(
+                    metadata.resolve("v" + version + ".metadata.json"),
+                    metadata.resolve("0000" + version + "-a.metadata.json"));
+        }
+        LAKE.rest.metadataLocation = "file:" + metadata.resolve("00002-a.metadata.json");
+        String scan = "CREATE TABLE t AS FROM iceberg_scan(%s)";
+        assertThat(ids("managed", scan.formatted("'raw.depots.events', catalog = 'lake'")))
+                .containsExactly("1");
+        assertThat(ids("empty", scan.formatted("'db/managed/metadata/00001-a.metadata.json'")))
+                .isEmpty();
+        Map.of(
+                        "'db/managed'", "Only its catalog knows",
+                        "'db'", "is no Iceberg table",
+                        "'db/managed', version = 1", "has no option version",
+                        "'raw.other', catalog = 'lake'", "HTTP 404",
+                        "'raw.depots.events', catalog = 'pond'", "RECKON_CATALOG_POND_URI")
+                .forEach((arguments, cause) -> assertThat(LAKE.folder
+                                .run("unknown", scan.formatted(arguments), LAKE.tables())
+                                .expect(2)
+                                .err())
+                        .contains(cause));
+    }
+}

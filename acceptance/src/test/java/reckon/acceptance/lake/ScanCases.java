@@ -1,0 +1,189 @@
+package reckon.acceptance.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static reckon.acceptance.lake.LakeTest.LAKE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.s3.LocalS3;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+import tools.jackson.databind.JsonNode;
+
+/** Spark writes a table, and Reckon must give Spark's own rows. An @ in a query stands for the table. */
+abstract class ScanCases {
+    private static final String MERGE_ON_READ = """
+            'write.delete.mode' = 'merge-on-read', 'write.update.mode' = 'merge-on-read',
+            'write.parquet.row-group-size-bytes' = '2000'""";
+
+    static void spark(String table, String script) {
+        Stream.of(script.replace("@", "lake.db." + table).split(";")).forEach(LAKE.readers::spark);
+    }
+
+    /** Returns the run. */
+    private static JsonNode assertAsInSpark(Lakehouse house, Object input, String table, String... queries) {
+        StringBuilder sql = new StringBuilder();
+        for (int i = 0; i < queries.length; i++) {
+            sql.append("CREATE TABLE q%d AS %s;"
+                    .formatted(i, queries[i].replace("@", "iceberg_scan('db/" + table + "')")));
+        }
+        String key = table + sql.toString().hashCode();
+        JsonNode run = house.run(key, sql.toString(), input).expect(0).json();
+        Map<String, Map<String, String>> files = house.filesOf(List.of(key));
+        for (int i = 0; i < queries.length; i++) {
+            assertThat(LAKE.rowsOf(files, "q" + i))
+                    .as(queries[i])
+                    .isNotEmpty()
+                    .isEqualTo(LAKE.readers.spark(queries[i].replace("@", "lake.db." + table)));
+        }
+        return run;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, -deletes.parquet", "3, .puffin"})
+    void updatesDeletesRenamedColumnsAndChangedPartitions(int version, String deletes) throws IOException {
+        String table = "events" + version;
+        spark(table, """
+                CREATE TABLE @ (id INT, depot STRING, amount DECIMAL(9,2), note STRING, seen TIMESTAMP) PARTITIONED BY (depot)
+                TBLPROPERTIES ('format-version' = '%d', 'write.delete.granularity' = 'partition', %s);
+                INSERT INTO @ SELECT id, 'north/' || id %% 2, id / 100, 'n' || id, timestamp_seconds(id * 30) FROM range(3000);
+                INSERT INTO @ SELECT id, 'north/0', id / 100, 'n' || id, NULL FROM range(3000, 4000);
+                DELETE FROM @ WHERE id %% 7 = 0 OR id BETWEEN 500 AND 1500;
+                ALTER TABLE @ RENAME COLUMN amount TO net;
+                ALTER TABLE @ ADD COLUMN amount STRING FIRST;
+                ALTER TABLE @ DROP COLUMN note;
+                ALTER TABLE @ ADD COLUMN note STRING;
+                ALTER TABLE @ ALTER COLUMN id TYPE BIGINT;
+                ALTER TABLE @ ALTER COLUMN net TYPE DECIMAL(20,2);
+                ALTER TABLE @ REPLACE PARTITION FIELD depot WITH days(seen);
+                INSERT INTO @ SELECT 'a', id, 'south', id, timestamp_seconds(id * 30), 'new' FROM range(4000, 7000);
+                UPDATE @ SET net = -net WHERE id %% 11 = 0""".formatted(version, MERGE_ON_READ));
+        S3Address copy = LocalS3.shared().newBucket();
+        S3Store store = LocalS3.shared().store();
+        for (Path file : filesOf(table)) {
+            store.upload(file, copy.resolve(LAKE.tables().relativize(file).toString()));
+        }
+        assertThat(filesOf(table)).anyMatch(file -> file.toString().endsWith(deletes));
+        String[] queries = {
+            "SELECT * FROM @",
+            "SELECT count(*) AS n FROM @",
+            "SELECT id, seen FROM @ WHERE id BETWEEN 2500 AND 3500",
+            "SELECT id FROM @ WHERE depot = 'north/1'",
+            "SELECT id, net FROM @ WHERE amount IS NULL AND net < 0"
+        };
+        assertAsInSpark(LAKE.folder, LAKE.tables(), table, queries);
+        assertAsInSpark(LAKE.bucket, copy, table, queries);
+    }
+
+    static List<Path> filesOf(String table) {
+        return FileUtils.listFiles(LAKE.tables().resolve("db/" + table).toFile(), null, true).stream()
+                .filter(file -> !file.isHidden())
+                .map(File::toPath)
+                .toList();
+    }
+
+    @Test
+    void everyTypeAndFieldsThatChangeWithinAColumn() {
+        spark("nested", """
+                CREATE TABLE @ TBLPROPERTIES ('format-version' = '3', %s) AS
+                SELECT id, id > 1 AS b, float(id) AS f, double(id) AS d, DATE '1500-01-01' AS day, X'FF' AS bytes,
+                    TIMESTAMP_NTZ '2027-01-04 01:02:03.456789' AS local, array(id) AS list,
+                    named_struct('a', id, 'b', -id) AS pair, array(named_struct('x', 1, 'y', id)) AS items,
+                    map('k', named_struct('v', int(id))) AS keyed
+                FROM range(5);
+                ALTER TABLE @ RENAME COLUMN pair.a TO c;
+                ALTER TABLE @ RENAME COLUMN pair.b TO a;
+                ALTER TABLE @ RENAME COLUMN pair.c TO b;
+                ALTER TABLE @ DROP COLUMN items.element.x;
+                ALTER TABLE @ ADD COLUMN items.element.x STRING;
+                ALTER TABLE @ ALTER COLUMN keyed.value.v TYPE BIGINT;
+                ALTER TABLE @ ALTER COLUMN f TYPE DOUBLE;
+                UPDATE @ SET d = 0.5 WHERE id = 3""".formatted(MERGE_ON_READ));
+        assertAsInSpark(LAKE.folder, LAKE.tables(), "nested", "SELECT * FROM @");
+    }
+
+    @Test
+    void importedFilesWithoutIdsOrPartitionColumns() {
+        Path files = LAKE.tables().resolve("plain");
+        spark("imported", """
+                INSERT OVERWRITE DIRECTORY '%1$s/day=2027-01-04' USING parquet SELECT id FROM range(3);
+                CREATE TABLE @ (id BIGINT, day DATE) PARTITIONED BY (day);
+                CALL lake.system.add_files('db.imported', '`parquet`.`%1$s`');
+                ALTER TABLE @ RENAME COLUMN id TO shipment""".formatted(files));
+        assertAsInSpark(LAKE.folder, LAKE.tables(), "imported", "SELECT * FROM @");
+        assertThat(LAKE.folder
+                        .run(
+                                "beside",
+                                "CREATE TABLE t AS FROM iceberg_scan('imported')",
+                                LAKE.tables().resolve("db"))
+                        .expect(2)
+                        .err())
+                .contains("plain/day=2027-01-04", "is not under the run's input");
+    }
+
+    @Test
+    void filesAreSkippedByPartitionsAndBounds() {
+        spark("days", """
+                CREATE TABLE @ PARTITIONED BY (days(seen)) AS
+                SELECT int(id) AS id, timestamp_seconds(id * 3600) AS seen, 'd' || int(id / 24) AS name FROM range(240)""");
+        Map.of(
+                        "SELECT * FROM @ WHERE seen >= '1970-01-09'", 2,
+                        "SELECT * FROM @ WHERE CAST(seen AS DATE) = CAST('1970-01-05' AS DATE)", 3,
+                        "SELECT * FROM @ WHERE id IN (1, 30) UNION ALL SELECT * FROM @ WHERE 'd7' = name", 3,
+                        "SELECT count(*) AS n FROM @ WHERE id > 5000000000", 0,
+                        "SELECT * FROM (SELECT *, rank() OVER (ORDER BY id) AS r FROM @) WHERE name = 'd7'", 10)
+                .forEach((query, files) -> assertThat(assertAsInSpark(LAKE.folder, LAKE.tables(), "days", query)
+                                .path("input_files")
+                                .asInt())
+                        .as("the metadata and the data files of " + query)
+                        .isEqualTo(1 + files));
+    }
+
+    @Test
+    void whatCannotBeReadRightlyFailsByName() throws IOException {
+        spark("equal", "CREATE TABLE @ AS SELECT 1 AS id");
+        LAKE.readers.call("delete_equal", "lake.db.equal", LAKE.tables() + "/db/equal/data/upserts.parquet");
+        assertThat(failure("equal")).contains("db/equal/data/upserts.parquet holds equality deletes");
+
+        spark("avro", "CREATE TABLE @ TBLPROPERTIES ('write.format.default' = 'avro') AS SELECT 1 AS id");
+        assertThat(failure("avro")).contains(".avro is in AVRO");
+
+        spark(
+                "lost",
+                "CREATE TABLE @ TBLPROPERTIES ('format-version' = '3', " + MERGE_ON_READ
+                        + ") AS SELECT * FROM range(0, 9, 1, 1); DELETE FROM @ WHERE id = 1");
+        Path vector = fileOf("lost", ".puffin");
+        byte[] bytes = Files.readAllBytes(vector);
+        bytes[40] ^= 2;
+        Files.write(vector, bytes);
+        assertThat(failure("lost")).contains(vector.getFileName() + ": its deletion vector is damaged");
+        for (String kind : List.of(".puffin", ".parquet", "-m0.avro")) {
+            Path file = fileOf("lost", kind);
+            Files.delete(file);
+            assertThat(failure("lost")).contains(file.getFileName() + " is missing");
+        }
+    }
+
+    private static Path fileOf(String table, String end) {
+        return filesOf(table).stream()
+                .filter(file -> file.toString().endsWith(end))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String failure(String table) {
+        return LAKE.folder
+                .run(table, "CREATE TABLE t AS FROM iceberg_scan('db/" + table + "')", LAKE.tables())
+                .expect(1)
+                .err();
+    }
+}

@@ -1,0 +1,126 @@
+package reckon.iceberg.scan;
+
+import static org.apache.iceberg.expressions.Expressions.alwaysFalse;
+import static org.apache.iceberg.expressions.Expressions.alwaysTrue;
+import static org.apache.iceberg.expressions.Expressions.and;
+
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.util.DateTimeUtil;
+import reckon.plan.Column;
+import reckon.plan.Expr;
+import reckon.plan.Expr.Comparison;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+
+/**
+ * A filter by which Iceberg skips manifests and files. It passes every row that the plan's does, so whatever has no
+ * exact counterpart passes all: floats, for instance, whose NaN and -0 Iceberg orders otherwise.
+ */
+record FileFilter(Schema schema) {
+    static Expression of(Expr filter, Schema schema) {
+        return new FileFilter(schema).of(filter);
+    }
+
+    private Expression of(Expr filter) {
+        return switch (filter) {
+            case Expr.And all -> all.terms().stream().map(this::of).reduce(alwaysTrue(), Expressions::and);
+            case Expr.Or any ->
+                anyOf(
+                        any.terms().stream().map(this::of).toArray(Expression[]::new),
+                        0,
+                        any.terms().size());
+            case Expr.In in ->
+                of(Expr.or(in.candidates().stream()
+                        .<Expr>map(candidate -> new Expr.Compare(Comparison.EQUAL, in.input(), candidate))
+                        .toList()));
+            case Expr.IsNull(Expr.Ref(Column column)) when isPlain(column) -> Expressions.isNull(column.name());
+            case Expr.Compare(Comparison comparison, Expr left, Expr.Literal right) ->
+                valueOf(right).map(value -> compare(comparison, left, value)).orElse(alwaysTrue());
+            default -> filter.equals(Expr.Literal.FALSE) ? alwaysFalse() : alwaysTrue();
+        };
+    }
+
+    /** A balanced tree, since the library walks it by recursion. */
+    private static Expression anyOf(Expression[] terms, int first, int end) {
+        int middle = (first + end) / 2;
+        return end - first == 1 ? terms[first] : Expressions.or(anyOf(terms, first, middle), anyOf(terms, middle, end));
+    }
+
+    /** Whether the table holds its values just as plans do. */
+    private boolean isPlain(Column column) {
+        TypeID type = schema.asStruct().field(column.name()).type().typeId();
+        return switch (type) {
+            case BOOLEAN, INTEGER, LONG, DECIMAL, DATE, TIMESTAMP, STRING -> true;
+            default -> false;
+        };
+    }
+
+    private Expression compare(Comparison comparison, Expr operand, Object value) {
+        if (operand instanceof Expr.Ref(Column column) && isPlain(column)) {
+            return compare(comparison, column, value, value);
+        }
+        if (!(operand instanceof Expr.Cast(Expr.Ref(Column column), Type to, boolean _)) || !isPlain(column)) {
+            return alwaysTrue();
+        }
+        Kind from = column.type().kind();
+        if (to.kind() == Kind.DATE && (from == Kind.TIMESTAMP || from == Kind.TIMESTAMPTZ)) {
+            // In any time zone, an instant's date is at most a day from that in UTC.
+            long slack = from == Kind.TIMESTAMPTZ ? 1 : 0;
+            long first = TimeUnit.DAYS.toMicros((Integer) value - slack);
+            long last = TimeUnit.DAYS.toMicros((Integer) value + slack + 1) - 1;
+            return switch (comparison) {
+                case LESS -> Expressions.lessThan(column.name(), first + TimeUnit.DAYS.toMicros(2 * slack));
+                case GREATER -> Expressions.greaterThan(column.name(), last - TimeUnit.DAYS.toMicros(2 * slack));
+                default -> compare(comparison, column, first, last);
+            };
+        }
+        return from == Kind.INTEGER && to.kind() == Kind.BIGINT
+                ? compare(comparison, column, value, value)
+                : alwaysTrue();
+    }
+
+    /** With a value that stands for all of the column's from {@code first} to {@code last}. */
+    private static Expression compare(Comparison comparison, Column column, Object first, Object last) {
+        String name = column.name();
+        return switch (comparison) {
+            case EQUAL ->
+                first.equals(last)
+                        ? Expressions.equal(name, first)
+                        : and(Expressions.greaterThanOrEqual(name, first), Expressions.lessThanOrEqual(name, last));
+            case LESS -> Expressions.lessThan(name, first);
+            case LESS_OR_EQUAL -> Expressions.lessThanOrEqual(name, last);
+            case GREATER -> Expressions.greaterThan(name, last);
+            case GREATER_OR_EQUAL -> Expressions.greaterThanOrEqual(name, first);
+            case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> alwaysTrue();
+        };
+    }
+
+    /** Empty for NULL, and for what only DuckDB can read, such as 'infinity' or an instant without an offset. */
+    private static Optional<Object> valueOf(Expr.Literal literal) {
+        try {
+            return Optional.ofNullable(literal.text()).map(text -> switch (literal.of()
+                    .kind()) {
+                case BOOLEAN -> text.matches("true|false") ? Boolean.valueOf(text) : null;
+                case INTEGER, BIGINT -> Long.valueOf(text);
+                case DECIMAL -> new BigDecimal(text).setScale(literal.of().scale());
+                case DATE -> DateTimeUtil.daysFromDate(LocalDate.parse(text));
+                case TIMESTAMP -> DateTimeUtil.microsFromTimestamp(LocalDateTime.parse(text.replace(' ', 'T')));
+                case TIMESTAMPTZ -> DateTimeUtil.microsFromTimestamptz(OffsetDateTime.parse(text.replace(' ', 'T')));
+                case VARCHAR -> text;
+                default -> null;
+            });
+        } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package reckon.iceberg.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.input.table.TableStore;
+import reckon.input.table.Tables;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+
+/** Finds the metadata file of each table for one admission. A table that is named twice gets the same one. */
+public final class IcebergTables implements Tables {
+    private static final String CATALOG = "catalog";
+    private static final String SNAPSHOT = "snapshot_from_id";
+    private static final String SUFFIX = ".metadata.json";
+    private static final Pattern VERSION = Pattern.compile("(?s).*/v?([0-9]{1,18})[^/]*");
+
+    /** Without a catalog, a commit is the creation of the file with the next such name. */
+    private static final Pattern SELF_COMMITTED = Pattern.compile("(?s).*/v[0-9]+(\\.gz)?\\.metadata\\.json");
+
+    private final Supplier<Collection<String>> earlierInput;
+    private final Map<String, String> byFolder = new HashMap<>();
+
+    /** @param earlierInput the paths that the run has pinned before, if it has. Its tables stay as they were then. */
+    public IcebergTables(Supplier<Collection<String>> earlierInput) {
+        this.earlierInput = earlierInput;
+    }
+
+    @Override
+    public Snapshot open(String name, Map<String, String> options, TableStore store) {
+        for (String option : options.keySet()) {
+            if (!List.of(CATALOG, SNAPSHOT).contains(option)) {
+                throw new ReckonException(
+                        USAGE, "iceberg_scan has no option %s, only %s and %s.".formatted(option, CATALOG, SNAPSHOT));
+            }
+        }
+        String catalog = options.get(CATALOG);
+        String file = catalog != null
+                ? asBefore(Locations.under(
+                        store.root(),
+                        RemoteCatalog.named(catalog, System.getenv()).metadataOf(name)))
+                : name.endsWith(SUFFIX) ? name : asBefore(currentIn(name, store));
+        return TableSnapshot.read(store, file, options.get(SNAPSHOT));
+    }
+
+    private String asBefore(String current) {
+        return byFolder.computeIfAbsent(
+                Locations.folderOf(current),
+                folder -> latest(earlierInput.get().stream()
+                                .filter(path -> path.endsWith(SUFFIX)
+                                        && Locations.folderOf(path).equals(folder)))
+                        .orElse(current));
+    }
+
+    private static String currentIn(String table, TableStore store) {
+        String folder = table + "/metadata";
+        List<String> all = store.list(folder);
+        List<String> versions = Lists.filter(all, path -> path.endsWith(SUFFIX));
+        if (versions.isEmpty()) {
+            throw new ReckonException(
+                    USAGE,
+                    "%s under %s is no Iceberg table: it has no metadata/*%s.".formatted(table, store.root(), SUFFIX));
+        }
+        // A catalog's files are numbered too, but it writes one before it knows whether the commit succeeds.
+        if (versions.stream().noneMatch(path -> path.matches("(?s).*/[0-9]{5,7}-[^/]*"))) {
+            return latest(versions.stream().filter(SELF_COMMITTED.asMatchPredicate()))
+                    .orElseThrow(() -> unknown(table));
+        }
+        String hint = folder + "/version-hint.text";
+        String hinted = all.contains(hint) ? folder + "/" + new String(store.read(hint), UTF_8).strip() : "";
+        return Stream.of(hinted, hinted + SUFFIX)
+                .filter(versions::contains)
+                .findFirst()
+                .orElseThrow(() -> unknown(table));
+    }
+
+    private static ReckonException unknown(String table) {
+        return new ReckonException(
+                USAGE,
+                ("Only its catalog knows which version of %1$s is current. Write iceberg_scan('NAMESPACE.TABLE', catalog = 'NAME'),"
+                                + " or name the file, as in iceberg_scan('%1$s/metadata/FILE%2$s').")
+                        .formatted(table, SUFFIX));
+    }
+
+    private static Optional<String> latest(Stream<String> paths) {
+        return paths.max(Comparator.comparingLong(path -> {
+            Matcher version = VERSION.matcher(path);
+            return version.matches() ? Long.parseLong(version.group(1)) : -1;
+        }));
+    }
+}

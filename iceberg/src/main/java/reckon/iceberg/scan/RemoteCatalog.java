@@ -1,0 +1,101 @@
+package reckon.iceberg.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.TRANSIENT;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import reckon.plan.Json;
+import reckon.plan.ReckonException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** A lake's REST catalog. A pipeline gives only its name, so it can neither hold a token nor choose whom the node calls. */
+final class RemoteCatalog {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final int QUOTED_CHARACTERS = 300;
+
+    private final String name;
+    private final String uri;
+    private final String token;
+    private final String warehouse;
+
+    private RemoteCatalog(String name, String variable, Map<String, String> environment) {
+        this.name = name;
+        uri = environment.getOrDefault(variable + "_URI", "").replaceFirst("/+$", "");
+        token = environment.getOrDefault(variable + "_TOKEN", "").strip();
+        warehouse = environment.getOrDefault(variable + "_WAREHOUSE", "");
+    }
+
+    static RemoteCatalog named(String name, Map<String, String> environment) {
+        String variable = "RECKON_CATALOG_" + name.toUpperCase(Locale.ROOT);
+        RemoteCatalog catalog = new RemoteCatalog(name, variable, environment);
+        if (!catalog.uri.matches("https?://\\S+")) {
+            throw new ReckonException(
+                    USAGE,
+                    "There is no catalog '%s'. Start the coordinators with its URL in %s_URI."
+                            .formatted(name, variable));
+        }
+        return catalog;
+    }
+
+    /** The address of the table's current metadata file. */
+    String metadataOf(String table) {
+        int dot = table.lastIndexOf('.');
+        if (dot < 1) {
+            throw new ReckonException(
+                    USAGE, "A table of a catalog is named as NAMESPACE.TABLE, and not as " + table + ".");
+        }
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            JsonNode config = get(client, "config" + (warehouse.isEmpty() ? "" : "?warehouse=" + encode(warehouse)));
+            String prefix = config.path("overrides")
+                    .path("prefix")
+                    .asString(config.path("defaults").path("prefix").asString(""));
+            String path = "%snamespaces/%s/tables/%s?snapshots=refs"
+                    .formatted(
+                            prefix.isEmpty() ? "" : prefix + "/",
+                            encode(table.substring(0, dot)).replace(".", "%1F"),
+                            encode(table.substring(dot + 1)));
+            return get(client, path).required("metadata-location").asString();
+        } catch (JacksonException e) {
+            throw new ReckonException(
+                    DATA, "The catalog '%s' does not answer as an Iceberg REST catalog does.".formatted(name), e);
+        } catch (IOException e) {
+            throw ReckonException.of("reach the catalog '" + name + "'", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ReckonException(TRANSIENT, "Interrupted while asking the catalog '" + name + "'.", e);
+        }
+    }
+
+    private JsonNode get(HttpClient client, String path) throws IOException, InterruptedException {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(uri + "/v1/" + path)).timeout(TIMEOUT);
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
+        HttpResponse<String> response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        int status = response.statusCode();
+        if (status != 200) {
+            String body = response.body()
+                    .substring(0, Math.min(QUOTED_CHARACTERS, response.body().length()));
+            throw new ReckonException(
+                    status == 404 ? USAGE : status >= 500 || status == 429 ? TRANSIENT : DATA,
+                    "The catalog '%s' answers %s with HTTP %d: %s".formatted(name, path, status, body));
+        }
+        return Json.TEXT.readTree(response.body());
+    }
+
+    private static String encode(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+}

@@ -1,0 +1,157 @@
+package reckon.iceberg.scan;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.jspecify.annotations.Nullable;
+import reckon.input.table.TableField;
+import reckon.input.table.TableFile;
+import reckon.input.table.TableStore;
+import reckon.input.table.Tables;
+import reckon.parquet.ByteRange;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+
+/** One snapshot, whose files and their deletes Iceberg's library chooses. */
+record TableSnapshot(String metadataFile, List<TableField> fields, TableScan scan, Locations locations)
+        implements Tables.Snapshot {
+    private static final int LATEST_FORMAT = 3;
+
+    private record Input(TableStore store, Locations locations) implements FileIO {
+        @Override
+        public InputFile newInputFile(String location) {
+            return new InMemoryInputFile(location, store.read(locations.pathOf(location)));
+        }
+
+        @Override
+        public OutputFile newOutputFile(String location) {
+            throw new UnsupportedOperationException("input is only read");
+        }
+
+        @Override
+        public void deleteFile(String location) {
+            throw new UnsupportedOperationException("input is only read");
+        }
+    }
+
+    /** @param id of the snapshot, or null for the file's current one */
+    static TableSnapshot read(TableStore store, String file, @Nullable String id) {
+        return naming(file, () -> {
+            TableMetadata metadata = TableMetadataParser.read(new InMemoryInputFile(file, store.read(file)));
+            if (metadata.formatVersion() > LATEST_FORMAT) {
+                throw new ReckonException(
+                        DATA,
+                        "%s has Iceberg's format %d, and Reckon reads 1 to %d."
+                                .formatted(file, metadata.formatVersion(), LATEST_FORMAT));
+            }
+            String folder = Locations.folderOf(file);
+            Locations locations = ("/" + folder).endsWith("/metadata/")
+                            && !metadata.properties().containsKey(TableProperties.WRITE_METADATA_LOCATION)
+                    ? new Locations(store.root(), metadata.location(), folder.replaceFirst("metadata/$", ""))
+                    : new Locations(store.root(), store.root(), "");
+            TableScan current = new BaseTable(
+                            new StaticTableOperations(metadata, new Input(store, locations), null), file, _ -> {})
+                    .newScan();
+            TableScan scan = id == null ? current : current.useSnapshot(idOf(metadata, id));
+            return new TableSnapshot(file, TableColumns.of(scan.schema(), metadata), scan, locations);
+        });
+    }
+
+    private static long idOf(TableMetadata metadata, String text) {
+        return metadata.snapshots().stream()
+                .mapToLong(org.apache.iceberg.Snapshot::snapshotId)
+                .filter(id -> Long.toString(id).equals(text))
+                .findFirst()
+                .orElseThrow(() -> new ReckonException(
+                        USAGE,
+                        "%s has no snapshot %s. It may have expired."
+                                .formatted(metadata.metadataFileLocation(), text)));
+    }
+
+    @Override
+    public List<TableFile> files(Expr filter) {
+        return naming(metadataFile, () -> {
+            List<TableFile> files = new ArrayList<>();
+            try (CloseableIterable<FileScanTask> tasks =
+                    scan.filter(FileFilter.of(filter, scan.schema())).planFiles()) {
+                tasks.forEach(task -> files.add(fileOf(task)));
+            }
+            return files;
+        });
+    }
+
+    private TableFile fileOf(FileScanTask task) {
+        DataFile file = task.file();
+        return new TableFile(
+                pathOf(file),
+                file.fileSizeInBytes(),
+                file.recordCount(),
+                TableColumns.fallbacks(scan.schema(), task),
+                Lists.map(task.deletes(), deletes -> deletesOf(deletes, file)));
+    }
+
+    private TableFile.Deletes deletesOf(DeleteFile file, DataFile data) {
+        if (file.content() != FileContent.POSITION_DELETES) {
+            throw refusal(file, "holds equality deletes");
+        }
+        ByteRange vector = file.format() == FileFormat.PUFFIN
+                ? new ByteRange(file.contentOffset(), file.contentOffset() + file.contentSizeInBytes())
+                : null;
+        return new TableFile.Deletes(pathOf(file), file.fileSizeInBytes(), data.location(), vector);
+    }
+
+    private String pathOf(ContentFile<?> file) {
+        if (file.format() != FileFormat.PARQUET && file.format() != FileFormat.PUFFIN) {
+            throw refusal(file, "is in " + file.format());
+        }
+        if (file.keyMetadata() != null) {
+            throw refusal(file, "holds encrypted rows");
+        }
+        return locations.pathOf(file.location());
+    }
+
+    private ReckonException refusal(ContentFile<?> file, String fault) {
+        return new ReckonException(
+                DATA,
+                "%s %s, which Reckon does not read. Rewrite the table as plain Parquet, as Spark's rewrite_data_files can."
+                        .formatted(locations.pathOf(file.location()), fault));
+    }
+
+    /** The library reports a damaged file by many kinds of exception, and wraps ours. */
+    private static <T> T naming(String file, IOSupplier<T> reading) {
+        try {
+            return reading.get();
+        } catch (IOException | RuntimeException e) {
+            throw Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
+                    .filter(ReckonException.class::isInstance)
+                    .map(ReckonException.class::cast)
+                    .findFirst()
+                    .orElseGet(() ->
+                            new ReckonException(DATA, "Cannot read the table of " + file + ": " + e.getMessage(), e));
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package reckon.input.table;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import reckon.parquet.ByteRange;
+
+/**
+ * A Parquet file of a table's rows.
+ *
+ * @param fallbacks by their names, SQL for those columns that are not NULL if the file lacks them
+ */
+public record TableFile(
+        String path, long bytes, long rows, SortedMap<String, String> fallbacks, List<Deletes> deletes) {
+    /**
+     * A file with the positions of deleted rows.
+     *
+     * @param dataFile as it spells the file that has those rows
+     * @param vector where it has their deletion vector; null if it lists them in Parquet
+     */
+    public record Deletes(
+            String path,
+            long bytes,
+            String dataFile,
+            @Nullable ByteRange vector) {}
+}
