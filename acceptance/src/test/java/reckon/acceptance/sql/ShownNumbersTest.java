@@ -201,6 +201,22 @@ class ShownNumbersTest {
         engine.run(pipeline(query) + "; CREATE TABLE numbers AS SELECT n FROM v", SPREAD);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "lpad(n::VARCHAR, 2, '0')",
+                "'7' || right('0' || n, 2)",
+                "n % 100",
+                "202700 + n",
+                "(n + 0)::DECIMAL(2, 0)"
+            })
+    void theLastNumberThatFitsAWidthPasses(String form) {
+        engine.check(
+                "CREATE TABLE result AS SELECT " + form
+                        + " AS no FROM (SELECT next_number('INV', i + 1) AS n FROM range(99) rows(i))",
+                SPREAD);
+    }
+
     @Test
     void equalNumbersOfTwoSeriesAreToldApart() {
         String sql = """
@@ -219,6 +235,7 @@ class ShownNumbersTest {
             strings = {
                 "n % 100",
                 "sign(n)",
+                "SELECT n FROM v WHERE n <> 9 UNION ALL SELECT n * 31 FROM v",
                 "n || sign(n)",
                 "n || if(n > 0, 5, 6)",
                 "CASE WHEN n < 10 THEN '0' || n ELSE n::VARCHAR END || 5",

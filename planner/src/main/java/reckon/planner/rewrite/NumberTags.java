@@ -23,13 +23,17 @@ final class NumberTags {
 
     private static final String HOLE = "#";
 
-    /** A number of nines has no successor that fits its width, so there any other shadow will do. */
+    /** The successor of 999 needs another digit. It may carry into those before it, lose one at either end, or not fit its type. */
     private static final String SIGHTING = """
-            list_transform([{'text': #, 'shadow': #, 'number': #, 'place': #, 'tag': #, 'may_show': #}], lambda given: \
+            list_transform([{'text': #, 'shadow': #, 'number': #, 'next': CAST(CAST(# AS UBIGINT) + 1 AS VARCHAR), \
+            'place': #, 'tag': #, 'may_show': #}], lambda given: \
             CASE WHEN given.text IS NOT NULL AND given.text IS DISTINCT FROM given.shadow THEN concat(list_min(list_transform(\
             regexp_extract_all(given.text, '[0-9]+'), lambda run: CASE WHEN given.may_show AND suffix(run, given.number) \
-            AND (ltrim(given.number, '9') = '' OR list_contains(regexp_extract_all(given.shadow, '[1-9][0-9]*'), \
-            ltrim(left(run, -length(given.number)), '0') || (CAST(given.number AS UBIGINT) + 1))) \
+            AND coalesce(list_has_any(regexp_extract_all(given.shadow, '0*([0-9]+)', 1), list_transform(\
+            [left(run, -length(given.number)) || given.next] || CASE WHEN length(given.next) > length(given.number) \
+            THEN [CAST(TRY_CAST(run AS UHUGEINT) + 1 AS VARCHAR), left(run, -length(given.number)) || left(given.next, -1), \
+            left(run, -length(given.number)) || right(given.next, -1)] ELSE [] END, \
+            lambda digits: coalesce(nullif(ltrim(digits, '0'), ''), '0'))), length(given.next) > length(given.number)) \
             THEN CAST(right(run, 38) AS HUGEINT) END)), ':', hash(given.text, given.place), ':') || given.tag END)[1]""";
 
     /** Where several numbers share a value, the runs of the value and of its shadow are compared in their order. */
@@ -72,8 +76,9 @@ final class NumberTags {
         Expr mayShow = value.type().isExact() || value.type().isFloatingPoint()
                 ? new Expr.Compare(Expr.Comparison.GREATER_OR_EQUAL, value, new Expr.Literal(value.type(), "0"))
                 : Expr.Literal.TRUE;
+        Expr number = part(tag, " ", 1);
         Expr inSeries = Expr.call("concat", Type.VARCHAR, text(place + " "), part(tag, " ", 2));
-        return sql(SIGHTING, Type.VARCHAR, asText(value), asText(shadow), part(tag, " ", 1), inSeries, tag, mayShow);
+        return sql(SIGHTING, Type.VARCHAR, asText(value), asText(shadow), number, number, inSeries, tag, mayShow);
     }
 
     /** Of the sightings in an aggregate's values, those that hold for its result. */
