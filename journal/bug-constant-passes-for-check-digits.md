@@ -1,5 +1,7 @@
 # A constant formula passed for check digits
 
+The list of forms is superseded by [gaps-judged-by-data](gaps-judged-by-data.md).
+
 - **Found by** the developer (a model) of [the rule on digits after a number](bug-digit-after-an-unpadded-number.md).
 - **How it showed.** `n || (n - n + 5)` published 15, 25, 35, where `n || '5'` fails the check for gaps. So did a miswritten check digit such as `n * 10 + n * 10 % 10`, which is always 0.
 - **Cause.** Any formula that read the number counted as made from it.

@@ -1,5 +1,7 @@
 # A digit after a trimmed or too narrowly padded number passed the check for gaps
 
+The list of forms is superseded by [gaps-judged-by-data](gaps-judged-by-data.md).
+
 - **Found by** an independent tester (a model) of [the last fix](bug-forms-that-still-pass.md).
 - **How it showed.** `trim(n::VARCHAR) || '5'` and `printf('%01d5', n)` were published with exit 0. Of 25 forms of that kind that a developer (a model) then wrote, 24 passed. One was `no || k` with `no` from an earlier view, where invoices 1 and 11 can get one text.
 - **Cause.** `Spelling` took one formula apart. Whatever it could not take apart was trusted, and so was any width, even one that the number had outgrown.

@@ -1,5 +1,7 @@
 # A folder key that contradicted its column was ignored
 
+Superseded by [input-declared-or-equal](input-declared-or-equal.md): key and column must be equal.
+
 **Found by** reading the manual, which admitted it.
 
 **How it showed.** A row with depot 8 in `depot=7/` was billed to 8, and dropped by `WHERE depot = 7`. DuckDB and Spark bill it to 7.

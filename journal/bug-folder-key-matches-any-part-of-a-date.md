@@ -1,5 +1,7 @@
 # Misfiled rows passed if their folder's key equalled any part of a date
 
+Superseded by [input-declared-or-equal](input-declared-or-equal.md): key and column must be equal.
+
 **Found by** an independent tester (a model), in the fix for whole dates under `month=01/day=04`. No release had it.
 
 **How it showed.** `'2027-04-05'` under `day=04`, and depot 201912 under `depot=12`, were published with exit 0.

@@ -1,5 +1,7 @@
 # A filter on a folder's day met the stored date, and some contradictions passed
 
+Superseded by [input-declared-or-equal](input-declared-or-equal.md): key and column must be equal.
+
 **Found by** an independent tester (a model), in 0.7.0.
 
 | It showed as | Cause | Fix |

@@ -1,5 +1,7 @@
 # Digits after a number passed the check for gaps, and a text in `coalesce` was rounded
 
+The list of forms is superseded by [gaps-judged-by-data](gaps-judged-by-data.md).
+
 Found by an independent tester (a model), as leads.
 
 ## `printf('%d0', n)`

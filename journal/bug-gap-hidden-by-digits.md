@@ -1,5 +1,7 @@
 # A gap passed the check because the digits stood elsewhere
 
+The list of forms is superseded by [gaps-judged-by-data](gaps-judged-by-data.md).
+
 Independent testers (models) published only `n * 10`, and filtered invoice 2 out of a list in which another invoice had 2 parcels.
 Both passed: after any unknown function, the check searched the text of the whole value for the number's digits.
 It also lost numbers at `unnest`, `UNPIVOT` and windows, and failed such runs.

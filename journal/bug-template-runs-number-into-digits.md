@@ -1,5 +1,7 @@
 # A filled template could run a number into other digits
 
+The list of forms is superseded by [gaps-judged-by-data](gaps-judged-by-data.md).
+
 - **Found by** an independent tester (a model). 0.6.0 refused both forms, and 0.7.0 published them.
 - **How it showed.** `'Invoice {no}{depot}, ref {ref}'` passed the check for gaps once `{ref}` held `uuid()`. So did constant zeros in a placeholder after a padded number.
   A developer (a model) then found that `{no}{depot}` also passed if any other placeholder was made from the number, and that a sound letter was refused if `uuid()` was filled in before the number.

@@ -269,11 +269,8 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void evenPartsWithGapsInTheirNumbersAreKnown() throws Exception {
-        Optional<Long> partBytes = partBytesOfAnUpload(2, List.of(5, 5, 5, 1));
-        ExpectedToFail.because(
-                "the last is asked for by their count, so a change in an unread column is missed",
-                () -> assertThat(partBytes).contains(5L << 20));
+    void noSizeIsAssumedForPartsWithGapsInTheirNumbers() throws Exception {
+        assertThat(partBytesOfAnUpload(2, List.of(5, 5, 5, 1))).isEmpty();
     }
 
     private static Optional<Long> partBytesOfAnUpload(int step, List<Integer> sizes) throws Exception {

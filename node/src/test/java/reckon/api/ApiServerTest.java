@@ -80,6 +80,7 @@ class ApiServerTest {
                 "\"expect\":[]",
                 "\"expect\":\"\"",
                 "\"expect\":[null]",
+                "\"expect\":[{\"path\":\"a\",\"checksum\":\"\"}]",
                 "\"expect\":[{\"path\":\"a\",\"bytes\":\"\"}]",
                 "\"expect_files\":\"\"",
                 "\"expect_files\":\" \"",

@@ -86,6 +86,25 @@ class DeliveryTest {
     }
 
     @Test
+    void anIndexOnIdsRefusesAShortCopyAndATotalThatLooksLikeARecord() throws IOException {
+        String sql = """
+                CREATE TABLE billed AS FROM read_csv('orders/*.csv', types = {id: 'BIGINT'});
+                CREATE UNIQUE INDEX orders_$own ON billed (id);""";
+        Path orders = Files.createDirectories(office.input.resolve("orders"));
+        String records = "id,x,kg\n1,x,1\n2,x,2\n3,x,3\n%s4,y,7\n5,y,7\n6,y,7\n7,y,7\n8,y,7\n";
+        Files.writeString(orders.resolve("8f3a.csv"), records.formatted(",,6\n"));
+        assertThat(office.submit("first", sql).path("error").asString()).contains("orders_", "NULL");
+
+        Files.copy(Files.writeString(orders.resolve("8f3a.csv"), records.formatted("")), orders.resolve("91bc.csv"));
+        assertThat(office.submit("second", sql).path("error").asString())
+                .contains("orders_")
+                .doesNotContain("NULL");
+
+        Files.delete(orders.resolve("91bc.csv"));
+        office.publish("third", sql);
+    }
+
+    @Test
     void expectStaysInsideTheInput() {
         assertThat(office.refusal("first", COUNT, "expect", expected("../other")))
                 .contains("outside the run's input");
