@@ -79,7 +79,8 @@ class HostileTextsTest {
     private static Command next(Hostile hostile, Random random, LedgerView view) {
         hostile.given("term", 1L)
                 .given("reads", List.of())
-                .given("leavesOut", List.of())
+                // No key has a nested type, and drawing one need not end.
+                .given("children", List.of())
                 .given("replaces", null)
                 .given("key", "key " + random.nextInt(40));
         List<Run> open = view.runs().stream()
@@ -120,6 +121,7 @@ class HostileTextsTest {
                 view.series(),
                 view.unpublished(),
                 view.refusals(),
+                view.amendments(),
                 view.warehouse(),
                 view.runs().stream().map(run -> view.remake(run.id())).toList());
     }

@@ -38,6 +38,8 @@ public record Night(
     public record Sampled(int source) {}
 
     public Night {
+        timeZone = Objects.requireNonNullElse(timeZone, "");
+        request = Objects.requireNonNullElse(request, "");
         formerDigest = Objects.requireNonNullElse(formerDigest, "");
         variables = Objects.requireNonNullElse(variables, Collections.emptySortedMap());
         values = Objects.requireNonNullElse(values, Collections.emptySortedMap());
