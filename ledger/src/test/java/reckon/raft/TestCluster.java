@@ -194,7 +194,7 @@ final class TestCluster implements AutoCloseable {
         long index = leader().read(LedgerView::appliedIndex);
         running.forEach((id, member) -> {
             await(id + " to catch up", () -> member.read(LedgerView::appliedIndex) >= index);
-            assertThat(member.read(LedgerView::series)).as(id).isEqualTo(expected);
+            assertThat(member.read(LedgerView::committedSeries)).as(id).isEqualTo(expected);
         });
     }
 
