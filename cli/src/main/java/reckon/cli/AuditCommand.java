@@ -67,7 +67,7 @@ final class AuditCommand {
         Path folder = Path.of(System.getProperty("java.io.tmpdir"));
 
         Shard shard() {
-            NightWriter.Share parsed = GenerateCommand.share(share, 1);
+            NightWriter.Share parsed = GenerateCommand.share(share, 1, 1);
             return new Shard(
                     parsed.machine(),
                     parsed.machines(),

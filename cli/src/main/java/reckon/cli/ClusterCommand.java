@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
+import reckon.plan.ReckonException;
 
 @Command(name = "cluster", description = "Starts and stops a cluster of processes on this machine.")
 final class ClusterCommand {
@@ -29,10 +30,18 @@ final class ClusterCommand {
                             description = "Another folder, or an s3:// address, for a new cluster to publish under.")
                     @Nullable
                     String warehouse,
+            @Option(names = "--zones", paramLabel = "N", description = "Deals the workers into so many zones in turn.")
+                    @Nullable
+                    Integer zones,
             @Mixin SizeOptions options,
             @Mixin Printer printer)
             throws IOException {
-        Layout.Size size = options.orElse(new LocalCluster(folder).size());
+        if (zones != null && zones < 1) {
+            throw new ReckonException(ReckonException.Kind.USAGE, "--zones must be at least 1");
+        }
+        Layout.Size asked = options.orElse(new LocalCluster(folder).size());
+        Layout.Size size =
+                zones == null ? asked : new Layout.Size(asked.workers(), asked.slots(), asked.workerMemory(), zones);
         LocalCluster cluster = LocalCluster.start(
                 folder, size, warehouse == null ? null : PipelineFile.absolute(warehouse), List.of());
         Started started = new Started(

@@ -33,26 +33,34 @@ final class GenerateCommand implements Callable<Integer> {
     @Option(names = "--copies", paramLabel = "N", description = "On how many machines each file lies. Default: 1.")
     int copies = 1;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "Z",
+            description = "Machine I is in zone I mod Z, and the copies of a file go to different zones. Default: 1.")
+    int zones = 1;
+
     @Mixin
     Printer printer;
 
     @Override
     public Integer call() throws IOException {
-        NightWriter.Written written =
-                NightWriter.write(night.night().withRisingIds(risingIds), folder, night.format, share(share, copies));
+        NightWriter.Written written = NightWriter.write(
+                night.night().withRisingIds(risingIds), folder, night.format, share(share, copies, zones));
         printer.print(
                 written, () -> "Wrote " + written.files() + " of the night's " + written.filesOfNight() + " files.");
         return Main.DONE;
     }
 
-    static NightWriter.Share share(String share, int copies) {
+    static NightWriter.Share share(String share, int copies, int zones) {
         String[] numbers = share.split("/");
         if (!share.matches("[0-9]{1,6}/[0-9]{1,6}")
                 || Integer.parseInt(numbers[0]) >= Integer.parseInt(numbers[1])
-                || copies < 1) {
+                || copies < 1
+                || zones < 1) {
             throw new ReckonException(
-                    ReckonException.Kind.USAGE, "--share is I/N with I from 0 to N - 1, and --copies is at least 1");
+                    ReckonException.Kind.USAGE,
+                    "--share is I/N with I from 0 to N - 1, and --copies and --zones are at least 1");
         }
-        return new NightWriter.Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), copies);
+        return new NightWriter.Share(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]), copies, zones);
     }
 }

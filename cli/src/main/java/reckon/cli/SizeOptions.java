@@ -40,7 +40,8 @@ final class SizeOptions {
                 Objects.requireNonNullElse(workers, usual.workers()),
                 Objects.requireNonNullElse(
                         slots, workerMemory == null ? usual.slots() : Sizes.slotsWithin(memoryBytes, usual.slots())),
-                memory);
+                memory,
+                usual.zones());
         if (size.workers() < 1 || size.slots() < 1) {
             throw new ReckonException(ReckonException.Kind.USAGE, "--workers and --slots must be at least 1");
         }

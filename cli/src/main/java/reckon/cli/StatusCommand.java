@@ -52,7 +52,8 @@ final class StatusCommand implements Callable<Integer> {
                     known.map(ClusterView.Node::leader).orElse(false),
                     answers && process.process().isPresent(),
                     known.map(ClusterView.Node::waitingFor).orElse(null),
-                    known.map(ClusterView.Node::blocked).orElse(false)));
+                    known.map(ClusterView.Node::blocked).orElse(false),
+                    known.map(ClusterView.Node::zone).orElse(null)));
         }
         view.nodes().stream()
                 .filter(node -> !coordinators.contains(node.address()) && (node.alive() || node.waitingFor() != null))
@@ -71,7 +72,11 @@ final class StatusCommand implements Callable<Integer> {
                     ? "leader"
                     : Objects.requireNonNullElse(node.waitingFor(), node.alive() ? "up" : "down");
             lines.add(String.format(
-                    Locale.ROOT, "  %-16s %-22s %s", node.id(), Objects.requireNonNullElse(node.address(), ""), state));
+                    Locale.ROOT,
+                    "  %-16s %-22s %s",
+                    node.id(),
+                    Objects.requireNonNullElse(node.address(), ""),
+                    node.zone() == null ? state : state + ", in zone " + node.zone()));
         }
         if (view.error() != null) {
             lines.add("Runs and series are unknown: " + view.error());

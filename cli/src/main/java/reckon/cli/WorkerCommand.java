@@ -14,7 +14,10 @@ import reckon.site.SiteMessage;
 import reckon.site.SiteService;
 import reckon.worker.WorkerNode;
 
-@Command(name = "worker", description = "Runs one worker in the foreground.", sortOptions = false)
+@Command(
+        name = "worker",
+        description = "Runs one worker in the foreground. On SIGTERM it hands its work over first.",
+        sortOptions = false)
 final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--coordinators",
@@ -40,6 +43,13 @@ final class WorkerCommand implements Callable<Integer> {
                     "Workers of one machine fail together and read the same disks. Default: the host of --listen.")
     @Nullable
     String machine;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "Z",
+            description = "Machines of one zone may fail together, so durable blocks are copied to another zone.")
+    @Nullable
+    String zone;
 
     @Option(
             names = "--id",
@@ -87,13 +97,22 @@ final class WorkerCommand implements Callable<Integer> {
                         Sizes.slotsWithin(memoryBytes, Runtime.getRuntime().availableProcessors())),
                 memoryBytes,
                 scratchLimit == null ? Long.MAX_VALUE : Sizes.bytes(scratchLimit),
-                node.inputRoots());
+                node.inputRoots(),
+                zone);
         try (WorkerNode worker = new WorkerNode(
                 settings,
                 node.credentials(),
                 List.of(SiteMessage.class),
                 new SiteService(settings.inputRoots())::handle)) {
-            throw new IllegalStateException("the worker stopped", worker.awaitFailure());
+            var onSignal = new Thread(() -> {
+                worker.drain();
+                // Java would otherwise exit with the signal's number.
+                Runtime.getRuntime().halt(Main.DONE);
+            });
+            Runtime.getRuntime().addShutdownHook(onSignal);
+            Throwable failure = worker.awaitFailure();
+            Runtime.getRuntime().removeShutdownHook(onSignal);
+            throw new IllegalStateException("the worker stopped", failure);
         }
     }
 }

@@ -40,7 +40,8 @@ public record ClusterView(
             boolean leader,
             boolean alive,
             @Nullable String waitingFor,
-            boolean blocked) {}
+            boolean blocked,
+            @Nullable String zone) {}
 
     public static ClusterView of(Client client) {
         Map<String, CompletableFuture<Node>> asked = new LinkedHashMap<>();
@@ -80,7 +81,8 @@ public record ClusterView(
                     leader,
                     own.alive() || leader,
                     own.waitingFor(),
-                    own.blocked()));
+                    own.blocked(),
+                    null));
         }
         status.path("workers")
                 .forEach(worker ->
@@ -116,7 +118,7 @@ public record ClusterView(
                     try {
                         return node(endpoint.call("/v1/node", null, TIMEOUT).body(), "coordinator", true);
                     } catch (IOException | ReckonException e) {
-                        return new Node(address, "coordinator", address, null, null, false, false, null, false);
+                        return new Node(address, "coordinator", address, null, null, false, false, null, false, null);
                     }
                 },
                 Thread::startVirtualThread);
@@ -132,6 +134,7 @@ public record ClusterView(
                 false,
                 alive,
                 json.path("waiting_for").asString(null),
-                json.path("blocked").asBoolean(false));
+                json.path("blocked").asBoolean(false),
+                json.path("zone").asString(null));
     }
 }

@@ -8,11 +8,13 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import reckon.sql.Sql;
@@ -25,25 +27,27 @@ public final class NightWriter {
         CSV
     }
 
-    /** The files of one of several machines, when each file lies on {@code copies} of them. */
-    public record Share(int machine, int machines, int copies) {
-        public static final Share WHOLE = new Share(0, 1, 1);
+    /** The files of one of several machines, when each file lies on {@code copies} of them. They are dealt into zones in turn. */
+    public record Share(int machine, int machines, int copies, int zones) {
+        public static final Share WHOLE = new Share(0, 1, 1, 1);
 
         /** The machine that holds a file however few copies there are. */
         public static int firstHolder(int file, int machines) {
             return file % machines;
         }
 
-        /** A machine's files have their copies on many others, so that its loss is spread. */
+        /** A machine's files have their copies on many others, so that its loss is spread, and in as many zones as can be. */
         boolean holds(int file) {
-            int offset = Math.floorMod(machine - firstHolder(file, machines), machines);
-            return offset == 0
-                    || (machines > 1
-                            && new Random(file * 0x9E3779B97F4A7C15L)
-                                    .ints(1, machines)
-                                    .distinct()
-                                    .limit(Math.min(copies, machines) - 1L)
-                                    .anyMatch(other -> other == offset));
+            int first = firstHolder(file, machines);
+            Set<Integer> holders = new HashSet<>(List.of(first));
+            var random = new Random(file * 0x9E3779B97F4A7C15L);
+            while (holders.size() < Math.min(copies, machines)) {
+                int other = (first + random.nextInt(1, machines)) % machines;
+                if (holders.size() >= zones || holders.stream().noneMatch(holder -> holder % zones == other % zones)) {
+                    holders.add(other);
+                }
+            }
+            return holders.contains(machine);
         }
     }
 

@@ -1,5 +1,6 @@
 package reckon.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -31,8 +32,19 @@ public record Layout(
 
     private static final int HIGHEST_PORT = 32_000;
 
-    /** @param workerMemory as given to a worker's --memory */
-    public record Size(int workers, int slots, String workerMemory) {
+    /**
+     * @param workerMemory as given to a worker's --memory
+     * @param zones into which the workers are dealt in turn; 0 for none
+     */
+    public record Size(
+            int workers,
+            int slots,
+            String workerMemory,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int zones) {
+        public Size(int workers, int slots, String workerMemory) {
+            this(workers, slots, workerMemory, 0);
+        }
+
         /** Two slots a worker, and up to four workers. */
         public static Size forThisMachine() {
             int cores = Runtime.getRuntime().availableProcessors();

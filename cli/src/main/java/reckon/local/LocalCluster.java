@@ -199,7 +199,7 @@ public final class LocalCluster {
         if (stored.isPresent()) {
             stop(workers().stream().skip(size.workers()).toList());
             stop(workers().stream()
-                    .filter(worker -> worker.runsWithout(optionsOf(size)))
+                    .filter(worker -> worker.runsWithout(optionsOf(worker, size)))
                     .toList());
         } else {
             new LocalCoordinators(nodes("coordinator", layout.coordinators().size()), layout).initialize(credentials());
@@ -230,15 +230,20 @@ public final class LocalCluster {
         return releases;
     }
 
-    private static List<String> optionsOf(Layout.Size size) {
-        return List.of("--slots", Integer.toString(size.slots()), "--memory", size.workerMemory());
+    private List<String> optionsOf(NodeProcess worker, Layout.Size size) {
+        List<String> options =
+                new ArrayList<>(List.of("--slots", Integer.toString(size.slots()), "--memory", size.workerMemory()));
+        if (size.zones() > 0) {
+            options.addAll(List.of("--zone", Integer.toString(workers().indexOf(worker) % size.zones())));
+        }
+        return options;
     }
 
     private List<String> options(NodeProcess node, Layout layout) {
         Stream<String> own = node.role().equals("worker")
                 ? Stream.concat(
                         Stream.of("--coordinators", String.join(",", layout.coordinators()), "--machine", node.id()),
-                        optionsOf(layout.size()).stream())
+                        optionsOf(node, layout.size()).stream())
                 : Stream.of(
                         "--members",
                         new LocalCoordinators(coordinators(), layout).asOption(),

@@ -38,11 +38,12 @@ public record ClusterStatus(
 
     /**
      * @param attempts those that it is running or about to run
-     * @param waitingFor why it is kept out
+     * @param waitingFor why it is kept out, or gets no work
      */
     public record Worker(
             String id,
             String machine,
+            @Nullable String zone,
             String address,
             int slots,
             long memoryBytes,

@@ -184,7 +184,7 @@ record CoordinatorApi(
 
     private static List<ClusterStatus.Worker> workers(SchedulerHost scheduler) {
         List<ClusterStatus.Worker> workers = new ArrayList<>();
-        scheduler.workers().forEach(view -> workers.add(worker(view, null)));
+        scheduler.workers().forEach(view -> workers.add(worker(view, view.sitsOut())));
         scheduler.keptOut().all().forEach(out -> {
             workers.removeIf(worker -> worker.id().equals(out.worker().id()) && !worker.alive());
             if (workers.stream()
@@ -200,6 +200,7 @@ record CoordinatorApi(
         return new ClusterStatus.Worker(
                 info.id(),
                 info.machine(),
+                info.zone(),
                 info.address(),
                 info.slots(),
                 info.memoryBytes(),

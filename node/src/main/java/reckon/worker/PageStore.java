@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.Page;
+import reckon.exchange.WorkerCore;
 import reckon.plan.ReckonException;
 
 /**
@@ -97,6 +98,10 @@ final class PageStore {
             page.free();
             throw failure(e);
         }
+    }
+
+    synchronized boolean isShortOfRoom() {
+        return heldBytes > WorkerCore.ROOMY_SHARE * budgetBytes;
     }
 
     /** Counts pages as held if they fit in memory, so that they need only be named by {@link #adopt}. */

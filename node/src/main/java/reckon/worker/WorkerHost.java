@@ -66,6 +66,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService uploads;
     private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private final WorkerNode.Handler handler;
     private final TaskRunner runner;
     private final PageStore store;
@@ -104,7 +105,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
                 Runtime.getRuntime().availableProcessors(),
                 settings.memoryBytes(),
                 ProcessHandle.current().pid(),
-                settings.dir().toAbsolutePath().toString());
+                settings.dir().toAbsolutePath().toString(),
+                settings.zone());
         core = new WorkerCore(info, settings.coordinators(), nowMillis(), this);
         gate = new WorkerGate(
                 invite -> onCore(now -> core.receive(invite, List.of(), now)),
@@ -352,6 +354,24 @@ final class WorkerHost implements WorkerEffects, Receiver {
         if (heap.freeMemory() < heap.maxMemory() * LEAST_FREE_SHARE) {
             System.gc();
         }
+    }
+
+    /** Returns when the process may end. */
+    void drain() {
+        LOG.info("Draining: taking no new task, and handing over what runs still need");
+        onCore(core::drain);
+        CompletableFuture.anyOf(drained, failure).join();
+        LOG.info("Drained");
+    }
+
+    @Override
+    public void drained() {
+        drained.complete(true);
+    }
+
+    @Override
+    public boolean isShortOfRoom() {
+        return store.isShortOfRoom();
     }
 
     String address() {

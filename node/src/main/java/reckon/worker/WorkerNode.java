@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import reckon.input.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
@@ -35,7 +36,21 @@ public final class WorkerNode implements AutoCloseable {
             int slots,
             long memoryBytes,
             long blockDiskBytes,
-            InputRoots inputRoots) {}
+            InputRoots inputRoots,
+            @Nullable String zone) {
+        public Settings(
+                String id,
+                String machine,
+                Address listen,
+                List<String> coordinators,
+                Path dir,
+                int slots,
+                long memoryBytes,
+                long blockDiskBytes,
+                InputRoots inputRoots) {
+            this(id, machine, listen, coordinators, dir, slots, memoryBytes, blockDiskBytes, inputRoots, null);
+        }
+    }
 
     /** Takes the messages that are not the scheduler's, on a thread of the transport. */
     public interface Handler {
@@ -91,6 +106,11 @@ public final class WorkerNode implements AutoCloseable {
 
     public String address() {
         return host.address();
+    }
+
+    /** Takes no new task, and returns within 25 s, once other workers have what runs still need. */
+    public void drain() {
+        host.drain();
     }
 
     /** Waits for an internal error, after which the worker is silent and its process should end. */

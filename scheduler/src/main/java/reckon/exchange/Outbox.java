@@ -245,6 +245,10 @@ final class Outbox {
         }
     }
 
+    boolean isSending() {
+        return !links.isEmpty();
+    }
+
     void close() {
         List.copyOf(links.keySet()).forEach(this::drop);
     }

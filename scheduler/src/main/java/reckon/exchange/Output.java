@@ -57,6 +57,10 @@ final class Output {
         return present;
     }
 
+    List<Block> blocks() {
+        return byEdge.keySet().stream().flatMap(edge -> blocks(edge).stream()).toList();
+    }
+
     List<Block> durableBlocks(int stage) {
         return durableEdges(stage).stream()
                 .flatMap(edge -> blocks(edge).stream())

@@ -49,7 +49,7 @@ final class Pushes {
         }
     }
 
-    /** The task has run before, and the homes that it had then are likely to have its blocks. */
+    /** Another worker has pushed the same blocks before, and the homes that have not moved are likely to have them. */
     void pushRemade(int stage, Output output) {
         pushed.add(output);
         for (int id : run.shape().stages().get(stage).outputs()) {

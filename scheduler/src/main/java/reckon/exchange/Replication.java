@@ -1,10 +1,12 @@
 package reckon.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +120,7 @@ final class Replication {
         }
     }
 
-    /** A cut usually parts whole machines, so one that has not been tried comes first. */
+    /** A cut usually parts whole machines, so one that has not been tried comes first, and then one in another zone. */
     private String nextBackup(Copy copy) {
         List<Peer> roster = run.shape().roster();
         int start = Math.floorMod(Result.term(copy.result.task(), copy.result.stage()), roster.size());
@@ -126,6 +128,7 @@ final class Replication {
                 .mapToObj(step -> roster.get((start + step) % roster.size()))
                 .filter(peer -> !peer.machine().equals(run.session.worker.machine()))
                 .filter(peer -> !peer.address().equals(run.self) && !run.avoided.contains(peer.address()))
+                .sorted(Comparator.comparing(peer -> Objects.equals(peer.zone(), run.session.worker.zone())))
                 .toList();
         List<String> triedMachines = others.stream()
                 .filter(peer -> copy.tried.contains(peer.address()))

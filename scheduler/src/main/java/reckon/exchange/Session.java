@@ -130,6 +130,11 @@ final class Session {
         return pace.silenceMillis();
     }
 
+    /** For how long it has had no leader. */
+    long unledMillis() {
+        return open ? 0 : now - ledMillis;
+    }
+
     long id() {
         return id;
     }

@@ -29,6 +29,9 @@ public final class WorkerCore {
     /** So many jobs for each slot may be storing their files before no further one starts. */
     public static final int STORING_A_SLOT = 4;
 
+    /** Blocks that only a loss of both durable copies would need are kept while no more of their memory is in use. */
+    public static final double ROOMY_SHARE = 0.75;
+
     private static final long PLAN_PATIENCE_MILLIS = 1_000;
     private static final int REMEMBERED_ENDS = 1_000;
 
@@ -49,6 +52,8 @@ public final class WorkerCore {
     private final Map<String, Early> early = new LinkedHashMap<>();
     /** A plan that is relayed late must not bring these back. */
     private final SequencedSet<String> ended = new LinkedHashSet<>();
+
+    private @Nullable Departure departure;
 
     public WorkerCore(WorkerInfo worker, List<String> coordinators, long nowMillis, WorkerEffects effects) {
         this.effects = effects;
@@ -157,6 +162,10 @@ public final class WorkerCore {
         session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
         runs.values().forEach(WorkerRun::tick);
         session.links.tick();
+        if (departure != null
+                && departure.isDue(!runs.isEmpty(), runs.values().stream().anyMatch(WorkerRun::isSending))) {
+            effects.drained();
+        }
         early.forEach((name, waiting) -> {
             if (session.now() - waiting.askedMillis > PLAN_PATIENCE_MILLIS) {
                 waiting.askedMillis = session.now();
@@ -164,6 +173,15 @@ public final class WorkerCore {
             }
         });
         slots.fill(runs.values());
+    }
+
+    /** Takes no new task, hands over what is still needed, and then calls {@link WorkerEffects#drained}. */
+    public void drain(long nowMillis) {
+        session.setClock(nowMillis);
+        if (departure == null) {
+            departure = new Departure(session);
+            session.report(new Report.Draining());
+        }
     }
 
     /** Cancels every job and frees every page. */
@@ -174,7 +192,7 @@ public final class WorkerCore {
     private void openSession() {
         early.clear();
         session.report(new Report.Inventory(
-                session.worker, runs.values().stream().map(WorkerRun::holding).toList()));
+                session.worker, runs.values().stream().map(WorkerRun::holding).toList(), departure != null));
         runs.values().forEach(WorkerRun::sessionOpened);
     }
 
@@ -184,6 +202,11 @@ public final class WorkerCore {
             case Order.Meet meet -> effects.keepConnected(meet.neighbours());
             case Order.TestLinks test -> session.links.begin(test);
             case Order.Echo echo -> session.links.echoed(echo);
+            case Order.Dismiss _ -> {
+                if (departure != null) {
+                    departure.dismiss();
+                }
+            }
             case Order.Begin begin -> begin(begin);
             case Order.End end -> end(end.run());
             case Order.InRun inRun -> {

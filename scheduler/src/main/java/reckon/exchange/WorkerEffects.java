@@ -32,6 +32,14 @@ public interface WorkerEffects {
         return false;
     }
 
+    /** Whether blocks take more than {@link WorkerCore#ROOMY_SHARE} of their memory. */
+    default boolean isShortOfRoom() {
+        return false;
+    }
+
+    /** After {@link WorkerCore#drain}: the process may end. It may be called again. */
+    default void drained() {}
+
     /** The run has ended, and none of its jobs is executing. */
     void end(String run);
 }

@@ -34,8 +34,13 @@ final class WorkerRun {
     private final Replication replication;
     private final Pushes pushes;
     private final HeldPushes held;
+    private final Handovers handovers;
     private final Map<Long, Gathering> attempts = new LinkedHashMap<>();
     private final Map<Long, Storing> storing = new LinkedHashMap<>();
+
+    /** The edges that are kept only while there is room. */
+    private final List<Integer> spare = new ArrayList<>();
+
     private Order.@Nullable Tally tally;
     private boolean hasReportedDiskFull;
 
@@ -52,6 +57,7 @@ final class WorkerRun {
         outputs = new Outputs(context, inbox, routes);
         replication = new Replication(context, outbox, outputs);
         pushes = new Pushes(context, outputs, routes, broadcasts);
+        handovers = new Handovers(context, outbox, outputs, pushes);
         held = new HeldPushes(context, pushes, routes, this::hasTaskOfStage);
     }
 
@@ -85,16 +91,21 @@ final class WorkerRun {
                         need -> located.sources().forEach(need::pull));
             case Order.Tally latest -> tally = latest;
             case Order.Cancel cancel -> cancel(cancel.attempt());
+            case Order.HandOver handOver -> handovers.give(handOver);
             case Order.Hurry hurry -> hurry(hurry.attempt());
-            case Order.Release release ->
-                release.edges().forEach(edge -> {
-                    routes.markRead(edge);
-                    folding.forget(edge);
-                    inbox.release(edge);
-                    outputs.release(edge);
-                });
+            case Order.Release release -> {
+                release.edges().forEach(this::free);
+                spare.addAll(release.spare());
+            }
         }
         flush();
+    }
+
+    private void free(int edge) {
+        routes.markRead(edge);
+        folding.forget(edge);
+        inbox.release(edge);
+        outputs.release(edge);
     }
 
     private void reshape(RunShape next) {
@@ -106,6 +117,7 @@ final class WorkerRun {
         }
         gone.forEach(outbox::drop);
         routes.avoid(gone);
+        handovers.avoid(gone);
         transit.reshaped();
         pushes.follow(before);
         eachNeed(need -> need.avoid(gone));
@@ -123,6 +135,7 @@ final class WorkerRun {
             case PeerMessage.Onward onward -> context.effects.send(onward.to(), onward.message());
             case PeerMessage.Fetching answer ->
                 withNeed(answer.consumer(), answer.edge(), need -> need.answered(answer));
+            case PeerMessage.HandedOver handed -> handovers.take(handed.result());
             case PeerMessage.Seal seal -> replication.seal(seal);
             case PeerMessage.Sealed sealed -> replication.sealed(sealed);
         }
@@ -273,6 +286,9 @@ final class WorkerRun {
     }
 
     void tick() {
+        if (!spare.isEmpty() && context.effects.isShortOfRoom()) {
+            free(spare.removeFirst());
+        }
         held.pushIfDue();
         collector.tick();
         outbox.tick();
@@ -312,6 +328,10 @@ final class WorkerRun {
         outbox.close();
         outputs.close();
         inbox.close();
+    }
+
+    boolean isSending() {
+        return outbox.isSending();
     }
 
     boolean hasAttempts() {

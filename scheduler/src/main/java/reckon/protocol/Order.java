@@ -30,6 +30,9 @@ public sealed interface Order {
     /** @param work an encoded {@link Work} */
     record Begin(RunShape shape, byte[] work) implements Order {}
 
+    /** No run needs this draining worker any more. */
+    record Dismiss() implements Order {}
+
     /** Drop everything of the run. */
     record End(String run) implements Order {}
 
@@ -100,6 +103,9 @@ public sealed interface Order {
     /** Answers {@link Report.Missing}, in parts if some producers must run again first. */
     record Located(String run, long attempt, int edge, List<Source> sources) implements InRun {}
 
+    /** To a draining worker: copy what is left of the attempt's output to this one. */
+    record HandOver(String run, long attempt, String heir) implements InRun {}
+
     record Cancel(String run, long attempt) implements InRun {}
 
     /** The store has room, so an upload of this attempt that makes no headway may be sent once more. */
@@ -114,6 +120,11 @@ public sealed interface Order {
     record Tally(String run, long number, long[] live, int attempts, long taskMillis, long speculativeMillis)
             implements InRun {}
 
-    /** No lineage needs these edges. If one does after all, their producers run again. */
-    record Release(String run, List<Integer> edges) implements InRun {}
+    /**
+     * If a lineage needs these edges after all, their producers run again.
+     *
+     * @param edges none needs them
+     * @param spare one would only if both copies of a durable block were lost, so they are kept while there is room
+     */
+    record Release(String run, List<Integer> edges, List<Integer> spare) implements InRun {}
 }

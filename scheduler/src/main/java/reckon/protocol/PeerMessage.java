@@ -22,7 +22,7 @@ public sealed interface PeerMessage extends Message {
         ROW,
         /** For another worker's inbox. */
         ONWARD,
-        /** Part of a durable copy. */
+        /** Part of a durable copy, or of output that is handed over. */
         REPLICA
     }
 
@@ -79,4 +79,7 @@ public sealed interface PeerMessage extends Message {
     record Seal(String run, String from, Result result) implements PeerMessage {}
 
     record Sealed(String run, String from, long attempt, boolean synced) implements PeerMessage {}
+
+    /** A draining worker has sent all that it had of the attempt's output. */
+    record HandedOver(String run, String from, Result result) implements PeerMessage {}
 }

@@ -9,7 +9,14 @@ import reckon.plan.ReckonException;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Report {
     /** Opens a session, and replaces all that the leader believed about the worker. */
-    record Inventory(WorkerInfo worker, List<Holding> holdings) implements Report {}
+    record Inventory(WorkerInfo worker, List<Holding> holdings, boolean draining) implements Report {
+        public Inventory(WorkerInfo worker, List<Holding> holdings) {
+            this(worker, holdings, false);
+        }
+    }
+
+    /** The worker is about to leave. */
+    record Draining() implements Report {}
 
     /** @param results of the worker's own attempts, and of those of which it has a durable copy */
     record Holding(String run, long shapeId, List<Result> results, List<Active> active, Order.@Nullable Tally tally) {}

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import reckon.plan.Edge;
 import reckon.plan.Fold;
 import reckon.plan.Lists;
@@ -43,9 +44,10 @@ public record RunShape(
     private static final int MOST_COLLECTED_BLOCK_BYTES = 32 << 10;
 
     /** @param life the id of the shape with which it joined, holding nothing; 0 if it has been there from the start */
-    public record Peer(String address, String machine, long life) {
+    public record Peer(
+            String address, String machine, @Nullable String zone, long life) {
         public Peer(String address, String machine) {
-            this(address, machine, 0);
+            this(address, machine, null, 0);
         }
     }
 

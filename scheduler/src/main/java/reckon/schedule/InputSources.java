@@ -108,10 +108,7 @@ final class InputSources {
         String home = run.homeOf(task);
         boolean isPushed = run.roster.isPushedSince(home, task.stage.openedShape) && !run.avoided.contains(home);
         boolean isHome = home.equals(member.address);
-        String first = run.shape
-                .roster()
-                .get(run.shape.homes().get(task.stage.id).first(task.index))
-                .address();
+        String first = run.firstHomeOf(task);
         Order.Source source = null;
         if (edge.forgets()) {
             source = !first.equals(member.address) && run.members.alive(first) != null ? inboxOf(first) : null;

@@ -21,6 +21,12 @@ final class Member {
     /** A worker of its machine was just lost, so it gets no task until it speaks. */
     boolean doubted;
 
+    /** It is about to leave, so it gets no task and is no home. */
+    boolean draining;
+
+    /** The session in which it was told that it may leave. */
+    long dismissedSession;
+
     long session;
     long sent;
     long received;
@@ -52,7 +58,7 @@ final class Member {
     }
 
     Peer peer(long life) {
-        return new Peer(address, info.machine(), life);
+        return new Peer(address, info.machine(), info.zone(), life);
     }
 
     boolean takesOrders() {

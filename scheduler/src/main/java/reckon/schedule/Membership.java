@@ -146,7 +146,7 @@ final class Membership {
             case Report.Suspects suspects -> links.suspected(member, suspects);
             case Report.Pinged pinged -> send(member, new Order.Echo(pinged.test()));
             case Report.LinksTested result -> links.tested(member, result, now);
-            case Report.Heartbeat _, Report.InRun _ -> listener.reported(member, message.report());
+            case Report.Heartbeat _, Report.Draining _, Report.InRun _ -> listener.reported(member, message.report());
         }
         noteLoad(member, now);
     }
@@ -160,6 +160,7 @@ final class Membership {
             effects.note("Worker " + inventory.worker().id() + " has joined from " + member.address);
         }
         member.info = inventory.worker();
+        member.draining = inventory.draining();
         member.runs = inventory.holdings().stream().map(Report.Holding::run).toList();
         member.alive = true;
         member.inSession = true;
@@ -299,19 +300,22 @@ final class Membership {
 
     /** Of a run that began now. */
     List<Peer> roster() {
-        return machines.roster(member -> !links.isBlamed(member));
+        return machines.roster(member -> !member.draining && !links.isBlamed(member));
     }
 
     /** The latest worker of each id. */
     List<WorkerView> views() {
         return members.values().stream()
                 .filter(member -> member.alive || member.equals(byId.get(member.info.id())))
-                .map(member -> new WorkerView(
-                        member.info,
-                        member.alive,
-                        member.load,
-                        links.isBlamed(member) ? "excluded, since " + links.whyBlamed(member) : null))
+                .map(member -> new WorkerView(member.info, member.alive, member.load, whySitsOut(member)))
                 .toList();
+    }
+
+    private @Nullable String whySitsOut(Member member) {
+        if (member.alive && member.draining) {
+            return "draining";
+        }
+        return links.isBlamed(member) ? "excluded, since " + links.whyBlamed(member) : null;
     }
 
     /** The live workers of a machine. */

@@ -1,6 +1,7 @@
 package reckon.schedule;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import reckon.plan.Edge;
@@ -24,7 +25,8 @@ final class Progress {
     private final Run run;
     private final Lineage lineage;
     private final Rounds rounds;
-    private final boolean[] released;
+    private final BitSet released = new BitSet();
+    private final BitSet spare = new BitSet();
     private final List<StageState> scans;
     private boolean scanned;
 
@@ -32,7 +34,7 @@ final class Progress {
         this.run = run;
         this.lineage = lineage;
         this.rounds = new Rounds(run, lineage);
-        this.released = new boolean[run.shape.edges().size()];
+
         this.scans = Lists.filter(run.stages, stage -> stage.stage.source().isPresent());
     }
 
@@ -88,8 +90,17 @@ final class Progress {
         }
     }
 
-    /** An edge is needed while a consumer is unfinished, or may have to make a needed edge again. */
     private void release() {
+        List<Integer> edges = newlyUnneeded(released, false);
+        spare.or(released);
+        List<Integer> behindDurable = newlyUnneeded(spare, true);
+        if (!edges.isEmpty() || !behindDurable.isEmpty()) {
+            run.members.broadcast(new Order.Release(run.name, edges, behindDurable));
+        }
+    }
+
+    /** An edge is needed while a consumer is unfinished, or may have to make a needed edge again. */
+    private List<Integer> newlyUnneeded(BitSet known, boolean trustsDurable) {
         boolean[] mayRun = new boolean[run.stages.size()];
         List<Integer> edges = new ArrayList<>();
         long neededBytes = 0;
@@ -97,9 +108,9 @@ final class Progress {
             mayRun[stage.id] = stage.wanted > 0 || (stage.choice && !stage.isReadable());
             for (int edge : stage.shape.outputs()) {
                 if (run.edge(edge).consumers().stream().anyMatch(consumer -> mayRun[consumer])) {
-                    mayRun[stage.id] |= run.edge(edge).mode() != Edge.Mode.DURABLE;
+                    mayRun[stage.id] |= trustsDurable ? run.edge(edge).mode() != Edge.Mode.DURABLE : !stage.choice;
                     neededBytes += heldBytes(edge);
-                } else if (!released[edge]
+                } else if (!known.get(edge)
                         && stage.isComplete()
                         && !run.edge(edge).choice()) {
                     edges.add(edge);
@@ -110,10 +121,8 @@ final class Progress {
                 (double) (LEAST_RELEASED_BYTES_A_WORKER * run.members.aliveCount()),
                 LEAST_RELEASED_SHARE * neededBytes);
         edges.removeIf(edge -> heldBytes(edge) < leastBytes);
-        edges.forEach(edge -> released[edge] = true);
-        if (!edges.isEmpty()) {
-            run.members.broadcast(new Order.Release(run.name, edges));
-        }
+        edges.forEach(known::set);
+        return edges;
     }
 
     private long heldBytes(int edge) {

@@ -223,8 +223,14 @@ final class Recovery {
         given.forEach(attempt -> lineage.consider(attempt.task));
     }
 
+    void drains(Member member) {
+        leaveOut(member, false, "its worker is draining");
+    }
+
     void returned(Member member) {
-        if (!run.exclusions.isExcluded(member)) {
+        if (member.draining) {
+            drains(member);
+        } else if (!run.exclusions.isExcluded(member)) {
             run.avoided.remove(member.address);
         }
     }

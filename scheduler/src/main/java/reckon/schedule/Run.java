@@ -115,12 +115,18 @@ final class Run {
         return shape.home(task.stage.id, task.index).address();
     }
 
+    String firstHomeOf(Task task) {
+        return shape.roster()
+                .get(shape.homes().get(task.stage.id).first(task.index))
+                .address();
+    }
+
     Share share(Member member) {
         return shares.computeIfAbsent(member, _ -> new Share());
     }
 
     boolean isUsable(Member member) {
-        return member.alive && !avoided.contains(member.address);
+        return member.alive && !member.draining && !avoided.contains(member.address);
     }
 
     void setWanted(Task task, boolean wanted) {

@@ -28,6 +28,7 @@ final class RunDriver {
     private final Balancer balancer;
     private final LateUploads lateUploads;
     private final Progress progress;
+    private final Drains drains;
     private final Standstill standstill;
     private final Order.Begin begin;
     private final long begunMillis;
@@ -46,6 +47,7 @@ final class RunDriver {
         balancer = new Balancer(run, placement);
         lateUploads = new LateUploads(run);
         progress = new Progress(run, lineage);
+        drains = new Drains(run, lineage);
 
         begin = new Order.Begin(
                 run.shape, run.effects.seal(run.name, new Work(run.request.plan(), run.request.settings()).encode()));
@@ -104,6 +106,14 @@ final class RunDriver {
 
     private void sendPlan(Member member) {
         run.members.send(member, new Order.Begin(run.shape, begin.work()));
+    }
+
+    void drains(Member member) {
+        recovery.drains(member);
+    }
+
+    List<Member> stillNeeded(List<Member> draining) {
+        return takingOver ? draining : drains.tick(draining);
     }
 
     void lost(Member member, String cause) {

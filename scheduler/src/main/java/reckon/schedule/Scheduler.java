@@ -2,12 +2,14 @@ package reckon.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.ReckonException.Kind;
 import reckon.protocol.Message;
@@ -161,11 +163,28 @@ public final class Scheduler {
         }
         beginPending();
         going().forEach(RunDriver::tick);
+        dismissDrained();
         dispatch(null);
         if (going().stream().anyMatch(driver -> driver.placement().hasBacklog())) {
             fillIdle();
         }
         going().forEach(RunDriver::balance);
+    }
+
+    private void dismissDrained() {
+        List<Member> draining =
+                members.alive().stream().filter(member -> member.draining).toList();
+        if (draining.isEmpty()) {
+            return;
+        }
+        Set<Member> needed = new HashSet<>();
+        going().forEach(driver -> needed.addAll(driver.stillNeeded(draining)));
+        for (Member member : draining) {
+            if (!needed.contains(member) && member.inSession && member.dismissedSession != member.session) {
+                member.dismissedSession = member.session;
+                members.send(member, new Order.Dismiss());
+            }
+        }
     }
 
     private void fillIdle() {
@@ -288,6 +307,9 @@ public final class Scheduler {
                 member.runs = heartbeat.runs();
                 members.answerHeartbeat(member);
                 endLeftOvers(member);
+            } else if (report instanceof Report.Draining) {
+                member.draining = true;
+                going().forEach(driver -> driver.drains(member));
             } else if (report instanceof Report.InRun inRun) {
                 RunDriver driver = runs.get(inRun.run());
                 Pending waiting = pending.get(inRun.run());

@@ -114,7 +114,7 @@ class FoldingTest implements Fold.State {
 
     @Test
     void aStateThatIsMadeAfterItsEdgeWasFreedIsDropped() {
-        worker.order(new Order.Release("run", List.of(0)));
+        worker.order(new Order.Release("run", List.of(0), List.of()));
         endStep(new Fold.Outcome.Took(this));
         assertThat(dropped).isTrue();
     }

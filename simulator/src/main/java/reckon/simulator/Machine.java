@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Processors, and a network link and a disk, each of which does one thing at a time. */
 final class Machine {
@@ -27,6 +28,10 @@ final class Machine {
     final Line disk;
     final Processor processor;
     final List<SimulatedWorker> workers = new ArrayList<>();
+
+    @Nullable
+    String zone;
+
     double slowness = 1;
     /** A destroyed machine does not even refuse connections. */
     boolean destroyed;

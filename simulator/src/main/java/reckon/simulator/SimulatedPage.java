@@ -1,6 +1,7 @@
 package reckon.simulator;
 
 import reckon.exchange.Page;
+import reckon.exchange.WorkerCore;
 
 /** A page that has a size and knows where it came from, but holds no rows. */
 final class SimulatedPage implements Page {
@@ -35,6 +36,10 @@ final class SimulatedPage implements Page {
             heldBytes += page.spilled ? 0 : content.bytes();
             owedBytes += evicted + (page.spilled ? content.bytes() : 0);
             return page;
+        }
+
+        boolean isShortOfRoom() {
+            return heldBytes > WorkerCore.ROOMY_SHARE * budgetBytes;
         }
 
         void rot() {

@@ -39,6 +39,7 @@ final class SimulatedWorker extends Node implements WorkerEffects {
 
     List<String> neighbours = List.of();
 
+    Runnable onDrained = () -> {};
     private final Simulation simulation;
     private final WorkerCore core;
     private boolean diskStuck;
@@ -56,7 +57,8 @@ final class SimulatedWorker extends Node implements WorkerEffects {
                 simulation.model.coresPerMachine(),
                 0,
                 0,
-                "");
+                "",
+                machine.zone);
         this.core = new WorkerCore(info, Consensus.ADDRESSES, events.millis(), this);
         every(WorkerCore.TICK_MILLIS, simulation.random.nextDouble(0.05), () -> core.tick(events.millis()));
     }
@@ -79,6 +81,20 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public boolean isDiskStuck() {
         return diskStuck;
+    }
+
+    @Override
+    public boolean isShortOfRoom() {
+        return store.isShortOfRoom();
+    }
+
+    void drain() {
+        core.drain(events.millis());
+    }
+
+    @Override
+    public void drained() {
+        after(0, onDrained);
     }
 
     void arriving(String from) {

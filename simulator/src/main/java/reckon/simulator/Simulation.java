@@ -70,10 +70,17 @@ final class Simulation {
 
     private final Map<String, Submission> byKey = new LinkedHashMap<>();
     private final Map<String, Submission> byRunId = new HashMap<>();
+    private final int zones;
     private int undecided;
     private int lives;
 
     Simulation(ClusterModel model, long seed) {
+        this(model, seed, 1);
+    }
+
+    /** @param zones into which the machines are dealt in turn */
+    Simulation(ClusterModel model, long seed, int zones) {
+        this.zones = zones;
         this.model = model;
         this.network = new Network(events, model.overheads());
         this.warehouse = new Machine.Line(model.overheads().storeRowsPerSecond());
@@ -91,6 +98,7 @@ final class Simulation {
 
     void addMachine() {
         var machine = new Machine("m" + machines.size(), model.coresPerMachine(), model);
+        machine.zone = zones > 1 ? "z" + machines.size() % zones : null;
         machines.add(machine);
         if (model.overheads().speedSpread() > 1) {
             machine.processor.scaleSpeed(

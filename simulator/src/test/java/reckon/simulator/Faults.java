@@ -30,6 +30,13 @@ final class Faults {
         });
     }
 
+    /** It ends once it has handed over, and starts again so long after. */
+    void drain(SimulatedWorker worker, double restartSeconds) {
+        worker.onDrained = () -> kill(worker, restartSeconds, true);
+        worker.handle(worker::drain);
+        fire("drain " + worker.address, 0, () -> {});
+    }
+
     /** It goes silent with its disk, and a new machine joins later. */
     void destroy(Machine machine, double replaceSeconds) {
         machine.destroy();

@@ -11,6 +11,8 @@ enum Outage {
     POWER_CUT,
     THIRD_CUT_OFF_FOR_40_SECONDS,
     THIRD_PAUSED_FOR_4_SECONDS,
+    THIRD_KILLED,
+    THIRD_DRAINED,
     ALL_PAUSED_FOR_35_SECONDS,
     HALF_WAKE_AFTER_THE_START,
     THREE_LACK_A_THIRD_OF_THEIR_LINKS,
@@ -46,6 +48,17 @@ enum Outage {
                 });
             case THIRD_PAUSED_FOR_4_SECONDS ->
                 night.whenFinished(SCAN, 5 * machines, (_, _) -> pause(faults, third, 4));
+            case THIRD_KILLED ->
+                night.whenFinished(
+                        DEDUP,
+                        machines,
+                        (_, _) -> third.forEach(
+                                machine -> faults.kill(machine.workers.getFirst(), Faults.FOR_GOOD, false)));
+            case THIRD_DRAINED ->
+                night.whenFinished(
+                        DEDUP,
+                        machines,
+                        (_, _) -> third.forEach(machine -> faults.drain(machine.workers.getFirst(), Faults.FOR_GOOD)));
             case ALL_PAUSED_FOR_35_SECONDS -> night.whenFinished(DEDUP, machines / 2, (_, _) -> pause(faults, all, 35));
             case HALF_WAKE_AFTER_THE_START -> {
                 pause(faults, night.share(2), 8);

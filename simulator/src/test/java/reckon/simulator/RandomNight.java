@@ -17,6 +17,7 @@ import reckon.simulator.SimulatedPage.Content;
 /** Random plans on a random cluster under a storm of random faults, all from one seed. */
 final class RandomNight {
     private static final int COPIES = 3;
+    private static final int ZONES = 3;
     private static final double STORM_SECONDS = 8;
     private static final double LONGEST_FAULT_SECONDS = 6;
 
@@ -42,7 +43,7 @@ final class RandomNight {
         outages = new SplittableRandom(~seed);
         int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
         var model = ClusterModel.of(machines, random.nextInt(1, 4), random.nextInt(1, 3));
-        simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed);
+        simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed, streams ? ZONES : 1);
         faults = new Faults(simulation);
         streaming = streams ? new RandomStreaming(seed, simulation, faults.fired) : null;
     }
@@ -60,10 +61,11 @@ final class RandomNight {
         List<SimulatedWorker> workers =
                 some.stream().flatMap(machine -> machine.workers.stream()).toList();
         DoubleSupplier seconds = () -> outages.nextDouble(0.05, LONGEST_FAULT_SECONDS);
-        switch (outages.nextInt(4)) {
+        switch (outages.nextInt(5)) {
             case 0 -> workers.forEach(worker -> faults.kill(worker, seconds.getAsDouble(), outages.nextBoolean()));
             case 1 -> workers.forEach(worker -> faults.pause(worker, seconds.getAsDouble()));
             case 2 -> some.forEach(_ -> simulation.events.after(seconds.getAsDouble(), simulation::addMachine));
+            case 3 -> workers.forEach(worker -> faults.drain(worker, seconds.getAsDouble()));
             default ->
                 faults.cutBetween(
                         some, Lists.filter(someMachines(), other -> !some.contains(other)), LONGEST_FAULT_SECONDS);
@@ -71,6 +73,10 @@ final class RandomNight {
     }
 
     private List<Machine> someMachines() {
+        if (outages.nextInt(3) == 0) {
+            String zone = "z" + outages.nextInt(ZONES);
+            return Lists.filter(simulation.machines, machine -> zone.equals(machine.zone));
+        }
         double share = outages.nextDouble();
         return Lists.filter(simulation.machines, _ -> outages.nextDouble() < share);
     }

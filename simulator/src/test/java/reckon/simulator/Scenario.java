@@ -16,7 +16,11 @@ final class Scenario {
     Submission run;
 
     Scenario(ClusterModel model, StagePlan plan, long seed) {
-        this.simulation = new Simulation(model, seed);
+        this(new Simulation(model, seed), plan);
+    }
+
+    Scenario(Simulation simulation, StagePlan plan) {
+        this.simulation = simulation;
         this.faults = new Faults(simulation);
         this.plan = plan;
     }

@@ -40,7 +40,7 @@ class WireFormatTest {
                 assertThat(decoded).usingRecursiveComparison().isEqualTo(packet.message());
                 return List.of(new Packet(decoded, packet.payloads()));
             };
-            night.run();
+            night.withOutages().run();
         }
         assertThat(unseen).isEmpty();
     }

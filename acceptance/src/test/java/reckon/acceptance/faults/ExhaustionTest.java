@@ -3,7 +3,7 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -36,17 +36,25 @@ class ExhaustionTest {
     }
 
     @Test
-    void whenAllWorkersDieTheRunFailsInBoundedTime() throws IOException {
+    void whenAllWorkersDieTheRunWaitsUntilItsDeadline() throws IOException {
         try (Trial trial = new Trial("no-workers")) {
             trial.start(1, 2);
-            Caught run = Caught.atProgress(trial, Job.of("night", Pipeline.BILLING), 0.3);
+            Job job = Job.of("night", Pipeline.BILLING);
+            long dueAt = trial.history.now() + FailureCheck.micros(45);
+            Instant deadline = Instant.ofEpochMilli(System.currentTimeMillis() + 45_001);
+            trial.history.add(new Event.Due(dueAt, job.key(), deadline));
+            Clients.Submission run;
+            try (Trap trap = new Trap(trial.cluster.workers, Trap.Place.BEFORE_THE_REPORT)) {
+
+                run = trial.clients.submit(job, trial.input, trial.cluster.coordinators, deadline);
+                var _ = Caught.hold(trial, trap, job.key(), (_, _) -> true, run::isDone);
+            }
             trial.faults.kill(trial.cluster.workers);
-            long killedAt = System.nanoTime();
-            assertThat(run.submission().failure()).containsIgnoringCase("worker");
-            assertThat(Duration.ofNanos(System.nanoTime() - killedAt)).isLessThan(Duration.ofSeconds(90));
+            assertThat(run.failure()).endsWith("passed while the run waited for workers");
+            assertThat(Instant.now()).isBetween(deadline, deadline.plusSeconds(30));
 
             trial.faults.calm();
-            var _ = trial.submit(run.job()).published();
+            var _ = trial.submit(job).published();
             trial.check();
         }
     }

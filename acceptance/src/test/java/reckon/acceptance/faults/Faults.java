@@ -1,5 +1,7 @@
 package reckon.acceptance.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -47,6 +49,11 @@ final class Faults {
     void kill(List<Node> nodes) {
         restarting.addAll(nodes);
         change("kill " + nodes, () -> nodes.stream().filter(Node::isStarted).forEach(Node::kill));
+    }
+
+    void drain(Node worker) {
+        restarting.add(worker);
+        change("drain " + worker, () -> assertThat(worker.terminate()).isZero());
     }
 
     void pause(List<Node> nodes) {

@@ -100,6 +100,17 @@ final class Node {
         paused = false;
     }
 
+    /** Sends SIGTERM, and returns the exit code. A paused process is woken for it. */
+    int terminate() {
+        Process ending = alive();
+        signal("TERM");
+        if (paused) {
+            resume();
+        }
+        process = null;
+        return ending.onExit().join().exitValue();
+    }
+
     void pause() {
         signal("STOP");
         Wait.until(id + " has stopped", () -> procEntries("task").allMatch(Node::isStopped));

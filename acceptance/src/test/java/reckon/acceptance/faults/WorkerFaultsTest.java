@@ -149,6 +149,35 @@ class WorkerFaultsTest extends SharedTrial {
     }
 
     @Test
+    void aWorkerThatLacksLinksSitsOutUntilTheyAreMended() {
+        assumeCuts();
+        Node faulty = cluster.workers.getLast();
+        faults.cutOneWay(cluster.workers.subList(0, 3), List.of(faulty));
+        var _ = trial.submit(Job.of("links", Pipeline.BILLING)).published();
+        Wait.until("only it is excluded", () -> excluded().equals(List.of(faulty.id)));
+        assertThat(faults.heal()).as("dropped packets").isPositive();
+        Wait.until("it is taken back", () -> excluded().isEmpty());
+    }
+
+    private List<String> excluded() {
+        return cluster.status()
+                .path("workers")
+                .valueStream()
+                .filter(worker -> worker.path("waiting_for").asString("").startsWith("excluded, since it cannot reach"))
+                .map(worker -> worker.path("id").asString())
+                .toList();
+    }
+
+    @Test
+    void aWorkerThatGetsSigtermMidRunExitsWithZero() {
+        Caught run = Caught.atProgress(trial, Job.of("drained", Pipeline.DRAWS), 0.4);
+        run.goOnWithout(List.of(run.busy()));
+        faults.drain(run.busy());
+        var _ = run.published();
+        assertThat(run.busy().log).content().contains("Drained");
+    }
+
+    @Test
     void aWorkerIsFiveTimesSlower() {
         Caught run = Caught.atProgress(trial, Job.of("slow", Pipeline.BILLING), 0.1);
         slowDown(run, List.of(run.busy()));

@@ -1,0 +1,84 @@
+package reckon.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import reckon.plan.Edge.Mode;
+
+/** Workers get notice, and leave once the others have what they held. */
+class DrainTest {
+    private static final int MACHINES = 24;
+    private static final ClusterModel CLUSTER = ClusterModel.of(MACHINES, 1, 1);
+
+    private static Scenario settlement(Mode mode) {
+        return new Scenario(
+                CLUSTER, PlanBuilder.settlement(MACHINES, 0.5, mode, 0).build(), 1);
+    }
+
+    private static void drain(Scenario night, int workers) {
+        List.copyOf(night.simulation.workers().subList(0, workers))
+                .forEach(worker -> night.faults.drain(worker, Faults.FOR_GOOD));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KEEP, 1, 120",
+        "KEEP, 2, 24",
+        "KEEP, 4, 24",
+        "DURABLE, 1, 120",
+        "DURABLE, 2, 24",
+        "STREAM, 1, 120",
+        "STREAM, 2, 24"
+    })
+    void nothingIsRedoneWhenAThirdLeaves(Mode mode, int stage, int finished) {
+        Scenario night = settlement(mode)
+                .whenFinished(stage, finished, (s, _) -> drain(s, MACHINES / 3))
+                .run();
+        assertThat(night.simulation.workers()).hasSize(MACHINES * 2 / 3);
+        // A streamed block that a reader asks for while it is on its way may be made again.
+        assertThat(night.redoneShare()).isLessThanOrEqualTo(mode == Mode.STREAM ? 0.01 : 0);
+        assertThat(night.seconds()).isLessThan(2 * settlement(mode).run().seconds());
+    }
+
+    @Test
+    void aNewLeaderGoesOnWithIt() {
+        Scenario night = settlement(Mode.KEEP)
+                .at(5, s -> drain(s, MACHINES / 3))
+                .at(5.2, s -> s.faults.kill(s.leader(), Faults.FOR_GOOD))
+                .at(9, s -> assertThat(s.simulation.workers()).hasSize(MACHINES * 2 / 3))
+                .run();
+        assertThat(night.redoneShare()).isLessThan(0.001);
+    }
+
+    @Test
+    void agreedChoicesOutliveBothOfTheirHoldersAndTheirHeirs() {
+        var plan = new PlanBuilder();
+        int choice = plan.stage(48, 0.1);
+        plan.stage(48, 2, plan.hash(choice, 48, 10_000_000));
+        Scenario night = new Scenario(CLUSTER, plan.round(true, choice).build(), 1)
+                .at(1, s -> drain(s, 16))
+                .at(5, s -> drain(s, 6))
+                .run();
+        assertThat(night.simulation.workers()).hasSize(2);
+        assertThat(night.run.restarts).isZero();
+        assertThat(night.figures().redoneSeconds()).isZero();
+    }
+
+    @Test
+    void anIdleWorkerLeavesAtOnceAndOneWithALongTaskWithinItsNotice() {
+        var plan = new PlanBuilder();
+        plan.stage(MACHINES, 100);
+        Scenario night = new Scenario(CLUSTER, plan.build(), 1);
+        drain(night, 1);
+        assertThat(night.simulation.events.runUntil(
+                        () -> night.simulation.workers().size() == MACHINES - 1, 0.1))
+                .isTrue();
+        night.at(1, s -> drain(s, 1))
+                .at(25, s -> assertThat(s.simulation.workers()).hasSize(MACHINES - 1))
+                .at(27, s -> assertThat(s.simulation.workers()).hasSize(MACHINES - 2));
+        assertThat(night.run().seconds()).isGreaterThan(27);
+    }
+}
