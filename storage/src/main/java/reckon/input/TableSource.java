@@ -79,7 +79,7 @@ final class TableSource {
         List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
         AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
         List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
-        Map<Layout, Layout> resolved = new IdentityHashMap<>();
+        IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
         for (AgreedFile stored : found) {
             PinnedFile file = stored.file();
             TableFile expected = Objects.requireNonNull(listed.get(file.path()));
