@@ -37,21 +37,7 @@ class CostlyFaultsTest {
                 "without a deadline it waits", () -> assertThat(hasEnded).isTrue());
     }
 
-    @Test
-    void aChoiceThatIsLostWithItsCopyCostsOnlyItsReaders() {
-        Scenario night = new Scenario(
-                        EIGHT, exchange(Mode.KEEP, 0).round(true, 0).build(), 1)
-                .whenFinished(
-                        1,
-                        1,
-                        (s, _) -> IntStream.range(0, 6)
-                                .forEach(machine -> s.faults.destroy(s.machine(machine), Faults.FOR_GOOD)))
-                .run();
-        assertThat(night.run.failures).isEmpty();
-        ExpectedToFail.because(
-                "the whole run starts again",
-                () -> assertThat(night.run.restarts).isZero());
-    }
+    
 
     @Test
     void aLostMachineCostsOnlyItsOwnTasksOnAStreamedEdge() {

@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.Objects;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +80,9 @@ final class Outputs {
                 .toList();
     }
 
-    void drop(long attempt) {
+    void moveTo(Outputs other, long attempt) { other.add(attempt, Objects.requireNonNull(byAttempt.remove(attempt))); }
+
+void drop(long attempt) {
         Output output = byAttempt.remove(attempt);
         if (output != null) {
             output.close();

@@ -262,7 +262,9 @@ final class Replication {
         }
     }
 
-    void cancel(long attempt) {
+    void inherit(Replication earlier, long attempt) { pairs.computeIfAbsent(attempt, earlier.pairs::get); }
+
+void cancel(long attempt) {
         Copy copy = copies.remove(attempt);
         if (copy != null && !copy.isRepair) {
             outputs.drop(attempt);

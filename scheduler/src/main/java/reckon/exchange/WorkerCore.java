@@ -208,7 +208,8 @@ public final class WorkerCore {
                 }
             }
             case Order.Begin begin -> begin(begin);
-            case Order.End end -> end(end.run());
+            case Order.Inherit inherit -> inherit(inherit);
+case Order.End end -> end(end.run());
             case Order.InRun inRun -> {
                 WorkerRun run = runs.get(inRun.run());
                 if (run != null) {
@@ -254,7 +255,13 @@ public final class WorkerCore {
         }
     }
 
-    private void end(String name) {
+    private void inherit(Order.Inherit order) {
+  WorkerRun run = runs.get(order.run());
+  WorkerRun earlier = runs.get(order.earlier());
+  if (run != null && earlier != null) { run.inherit(earlier, order.stages()); }
+  end(order.earlier()); }
+
+ private void end(String name) {
         early.remove(name);
         ended.add(name);
         if (ended.size() > REMEMBERED_ENDS) {

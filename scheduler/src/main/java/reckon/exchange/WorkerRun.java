@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import reckon.protocol.Result;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -330,7 +331,13 @@ final class WorkerRun {
         inbox.close();
     }
 
-    boolean isSending() {
+    void inherit(WorkerRun earlier, List<Integer> stages) {
+  for (Result result : Lists.filter(earlier.outputs.results(), each -> stages.contains(each.stage()))) {
+     earlier.outputs.moveTo(outputs, result.attempt());
+     replication.inherit(earlier.replication, result.attempt());
+  } }
+
+ boolean isSending() {
         return outbox.isSending();
     }
 

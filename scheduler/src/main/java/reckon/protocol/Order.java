@@ -33,7 +33,10 @@ public sealed interface Order {
     /** No run needs this draining worker any more. */
     record Dismiss() implements Order {}
 
-    /** Drop everything of the run. */
+    /** Move the output of these stages from an earlier execution to this one, and end the earlier. */
+ record Inherit(String run, String earlier, List<Integer> stages) implements Order {}
+
+/** Drop everything of the run. */
     record End(String run) implements Order {}
 
     /** An order that waits for its run's plan. */

@@ -37,7 +37,7 @@ public interface Effects {
     /** Its attempts are cancelled. Record the failure, then {@link Scheduler#end} it. */
     void failed(String runId, int execution, ReckonException.Kind kind, String cause);
 
-    /** An agreed choice was lost. Record a new execution, then {@link Scheduler#start} that. */
+    /** An agreed choice was lost. Record a new execution, then {@link Scheduler#start} that. It inherits what has not read the choice, so keep the staged files. */
     void restart(String runId, int execution, String cause);
 
     /** Most workers reach another coordinator, but not this leader. It carries on until it is deposed. */

@@ -275,19 +275,14 @@ final class Lineage {
     }
 
     /**
-     * An agreed choice that is needed and has been gone for a while. A run that would have to wait for absent machines anyway
+     * The agreed choices that are needed, once one has been gone for a while. A run that would have to wait for absent machines anyway
      * waits with its work, since they may bring the choice back.
      */
-    @Nullable
-    Task choiceLostForGood() {
+    List<Task> choicesLostForGood() {
         if (!lostChoices.isEmpty() && !placement.couldStartAgain()) {
             lostChoices.replaceAll((_, _) -> run.now);
         }
-        return lostChoices.entrySet().stream()
-                .filter(entry -> run.now - entry.getValue() > CHOICE_WAIT_MILLIS)
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElse(null);
+        return lostChoices.values().stream().anyMatch(sinceMillis -> run.now - sinceMillis > CHOICE_WAIT_MILLIS) ? List.copyOf(lostChoices.keySet()) : List.of();
     }
 
     /** A proposal was rejected, so the stage's choices are open again. */

@@ -108,7 +108,7 @@ final class Progress {
             mayRun[stage.id] = stage.wanted > 0 || (stage.choice && !stage.isReadable());
             for (int edge : stage.shape.outputs()) {
                 if (run.edge(edge).consumers().stream().anyMatch(consumer -> mayRun[consumer])) {
-                    mayRun[stage.id] |= trustsDurable ? run.edge(edge).mode() != Edge.Mode.DURABLE : !stage.choice;
+                    mayRun[stage.id] |= !trustsDurable || run.edge(edge).mode() != Edge.Mode.DURABLE;
                     neededBytes += heldBytes(edge);
                 } else if (!known.get(edge)
                         && stage.isComplete()

@@ -35,7 +35,7 @@ final class Rounds {
         }
         for (RoundItem item : run.request.agreed()) {
             propose(item);
-            stageOf(item.name()).acceptedItems++;
+            accept(item.name());
         }
         run.rounds = (int) open.stream().filter(List::isEmpty).count();
     }
@@ -62,8 +62,12 @@ final class Rounds {
         roundOf(item.name()).remove(item.name());
     }
 
-    void decided(List<String> accepted, List<String> rejected) {
-        accepted.forEach(name -> stageOf(name).acceptedItems++);
+    private void accept(String name) {
+  RoundItem item = Objects.requireNonNull(stageOf(name).item);
+  stageOf(name).accepted.add(new RoundItem(name, item.digest(), item.choice())); }
+
+ void decided(List<String> accepted, List<String> rejected) {
+        accepted.forEach(this::accept);
         for (String name : rejected) {
             StageState stage = stageOf(name);
             roundOf(name).add(name);

@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,7 +36,8 @@ final class RunDriver {
     /** The workers of the roster whose inventory a new leader still lacks. */
     private final Set<String> awaited = new TreeSet<>();
 
-    private boolean takingOver;
+    private @Nullable Legacy legacy;
+private boolean takingOver;
     private long lastInventoryMillis;
 
     RunDriver(Run run) {
@@ -70,7 +72,19 @@ final class RunDriver {
         invited.forEach(address -> run.members.invite(address, run.now));
     }
 
-    private void finishTakingOver() {
+    /** The workers' inventories then say which of the finished tasks' blocks are still there. */
+ void inherit(Legacy earlier) {
+   run.tallies.countOnFrom(earlier.tally());
+   earlier.finished().forEach(finished -> results.accept(finished.member(), finished.result(), null, false));
+   run.members.broadcast(begin);
+   run.members.broadcast(earlier.orderFor(run));
+   takeOver();
+ }
+
+ /** Once it has asked for a restart. */
+ Optional<Legacy> legacy() { return Optional.ofNullable(legacy); }
+
+ private void finishTakingOver() {
         takingOver = false;
         run.avoided.addAll(awaited);
         progress.advance();
@@ -203,10 +217,9 @@ final class RunDriver {
         run.tallies.tick();
         placement.retryParked();
         placement.newlyParked().forEach(recovery::spareOneFor);
-        Task choice = lineage.choiceLostForGood();
-        if (choice != null && run.stop()) {
+        List<Task> choices = lineage.choicesLostForGood(); if (!choices.isEmpty() && run.stop()) { legacy = new Legacy(run, choices);
             run.effects.restart(
-                    run.request.runId(), run.request.execution(), "The agreed output of " + choice + " was lost");
+                    run.request.runId(), run.request.execution(), "The agreed output of " + choices.getFirst() + " was lost");
         }
         failAtStandstill();
     }

@@ -41,7 +41,7 @@ final class StageState {
     // The items of rounds that name it. An accepted one also counts as proposed.
     int items;
     int proposedItems;
-    int acceptedItems;
+    final List<RoundItem> accepted = new ArrayList<>(0);
 
     boolean choice;
     /** What is proposed or agreed. */
@@ -81,7 +81,7 @@ final class StageState {
     }
 
     boolean isReadable() {
-        return isComplete() && acceptedItems == items;
+        return isComplete() && accepted.size() == items;
     }
 
     /** The only attempt of a task that may be read, once a choice has been proposed. */

@@ -55,7 +55,12 @@ final class Tallies {
         }
     }
 
-    /** Of all attempts so far, the running ones included. */
+    /** For the next execution to count on from. */
+ Tally closing() { return count(run.members.nextAttemptId(), true); }
+
+ void countOnFrom(Tally closing) { inherited = closing; }
+
+ /** Of all attempts so far, the running ones included. */
     Tally total() {
         return count(0, true);
     }
