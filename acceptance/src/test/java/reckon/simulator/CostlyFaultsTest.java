@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.plan.Edge.Mode;
@@ -26,18 +25,16 @@ class CostlyFaultsTest {
     }
 
     @Test
-    void aRunWhoseTaskHangsWhereverItRunsEnds() {
+    void aRunWhoseTaskComputesForEverEnds() {
         var plan = new PlanBuilder();
         plan.stage(1, 1);
         Scenario night = new Scenario(ClusterModel.of(2, 1, 1), plan.build(), 1);
-        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, 1e9, Faults.FOR_GOOD));
+        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, 1e6, Faults.FOR_GOOD));
         night.simulation.submit(night.plan, true);
         boolean hasEnded = night.simulation.finish(3_600);
         ExpectedToFail.because(
                 "without a deadline it waits", () -> assertThat(hasEnded).isTrue());
     }
-
-    
 
     @Test
     void aLostMachineCostsOnlyItsOwnTasksOnAStreamedEdge() {

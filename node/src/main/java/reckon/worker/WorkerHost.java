@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -67,6 +69,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final ExecutorService foldThreads;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private final Map<Job, Thread> executing = new ConcurrentHashMap<>();
     private final WorkerNode.Handler handler;
     private final TaskRunner runner;
     private final PageStore store;
@@ -248,7 +251,13 @@ final class WorkerHost implements WorkerEffects, Receiver {
         taskThreads.execute(() -> attempt(job, () -> {
             long startMillis = nowMillis();
             String attempt = "a" + Long.toHexString(job.attempt());
-            Computed computed = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
+            Computed computed;
+            executing.put(job, Thread.currentThread());
+            try {
+                computed = runner.run(work.join(), job.stage(), job.task(), attempt, new JobPorts(job, store));
+            } finally {
+                executing.remove(job);
+            }
             long millis = nowMillis() - startMillis;
             if (computed.files().isEmpty()) {
                 onCore(now -> core.finished(job, computed.report(), millis, now));
@@ -362,6 +371,15 @@ final class WorkerHost implements WorkerEffects, Receiver {
         onCore(core::drain);
         CompletableFuture.anyOf(drained, failure).join();
         LOG.info("Drained");
+    }
+
+    @Override
+    public OptionalLong cpuMillis(Job job) {
+        Thread thread = executing.get(job);
+        return thread == null
+                ? OptionalLong.empty()
+                : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(
+                        ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
     }
 
     @Override

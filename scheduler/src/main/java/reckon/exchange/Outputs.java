@@ -1,10 +1,10 @@
 package reckon.exchange;
 
-import java.util.Objects;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.protocol.Order.Source;
@@ -80,9 +80,11 @@ final class Outputs {
                 .toList();
     }
 
-    void moveTo(Outputs other, long attempt) { other.add(attempt, Objects.requireNonNull(byAttempt.remove(attempt))); }
+    void moveTo(Outputs other, long attempt) {
+        other.add(attempt, Objects.requireNonNull(byAttempt.remove(attempt)));
+    }
 
-void drop(long attempt) {
+    void drop(long attempt) {
         Output output = byAttempt.remove(attempt);
         if (output != null) {
             output.close();

@@ -262,9 +262,11 @@ final class Replication {
         }
     }
 
-    void inherit(Replication earlier, long attempt) { pairs.computeIfAbsent(attempt, earlier.pairs::get); }
+    void inherit(Replication earlier, long attempt) {
+        pairs.computeIfAbsent(attempt, earlier.pairs::get);
+    }
 
-void cancel(long attempt) {
+    void cancel(long attempt) {
         Copy copy = copies.remove(attempt);
         if (copy != null && !copy.isRepair) {
             outputs.drop(attempt);

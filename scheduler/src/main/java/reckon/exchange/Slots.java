@@ -3,6 +3,7 @@ package reckon.exchange;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -17,7 +18,7 @@ final class Slots {
     private final WorkerEffects effects;
     private final NavigableMap<Job, WorkerRun> ready = new TreeMap<>(
             Comparator.<Job>comparingInt(job -> job.assign.priority()).thenComparingLong(Job::attempt));
-    private final Map<Job, WorkerRun> executing = new HashMap<>();
+    private final Map<Job, WorkerRun> executing = new LinkedHashMap<>();
 
     private final Map<Job, WorkerRun> storing = new HashMap<>();
 
@@ -28,6 +29,10 @@ final class Slots {
 
     void add(Job job, WorkerRun run) {
         ready.put(job, run);
+    }
+
+    Collection<Job> executing() {
+        return executing.keySet();
     }
 
     /** Has no effect on a job that is executing. */

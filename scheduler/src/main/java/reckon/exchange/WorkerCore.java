@@ -48,6 +48,7 @@ public final class WorkerCore {
     private final WorkerEffects effects;
     private final Session session;
     private final Slots slots;
+    private final Hangs hangs;
     private final Map<String, WorkerRun> runs = new LinkedHashMap<>();
     private final Map<String, Early> early = new LinkedHashMap<>();
     /** A plan that is relayed late must not bring these back. */
@@ -59,6 +60,7 @@ public final class WorkerCore {
         this.effects = effects;
         this.session = new Session(worker, coordinators, effects, nowMillis);
         this.slots = new Slots(worker.slots(), effects);
+        this.hangs = new Hangs(session, effects);
     }
 
     /** @param pages the payloads of {@link PeerMessage.Blocks}, stored; the core owns them from now on */
@@ -162,6 +164,7 @@ public final class WorkerCore {
         session.tick(() -> new Report.Heartbeat(List.copyOf(runs.keySet())));
         runs.values().forEach(WorkerRun::tick);
         session.links.tick();
+        hangs.tick(slots.executing());
         if (departure != null
                 && departure.isDue(!runs.isEmpty(), runs.values().stream().anyMatch(WorkerRun::isSending))) {
             effects.drained();
@@ -209,7 +212,7 @@ public final class WorkerCore {
             }
             case Order.Begin begin -> begin(begin);
             case Order.Inherit inherit -> inherit(inherit);
-case Order.End end -> end(end.run());
+            case Order.End end -> end(end.run());
             case Order.InRun inRun -> {
                 WorkerRun run = runs.get(inRun.run());
                 if (run != null) {
@@ -256,12 +259,15 @@ case Order.End end -> end(end.run());
     }
 
     private void inherit(Order.Inherit order) {
-  WorkerRun run = runs.get(order.run());
-  WorkerRun earlier = runs.get(order.earlier());
-  if (run != null && earlier != null) { run.inherit(earlier, order.stages()); }
-  end(order.earlier()); }
+        WorkerRun run = runs.get(order.run());
+        WorkerRun earlier = runs.get(order.earlier());
+        if (run != null && earlier != null) {
+            run.inherit(earlier, order.stages());
+        }
+        end(order.earlier());
+    }
 
- private void end(String name) {
+    private void end(String name) {
         early.remove(name);
         ended.add(name);
         if (ended.size() > REMEMBERED_ENDS) {

@@ -1,6 +1,7 @@
 package reckon.exchange;
 
 import java.util.List;
+import java.util.OptionalLong;
 import reckon.protocol.Message;
 import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
@@ -30,6 +31,11 @@ public interface WorkerEffects {
     /** Whether blocks that have arrived are stuck on their way to the disk, and with them all that their sender says. */
     default boolean isDiskStuck() {
         return false;
+    }
+
+    /** The processor time of the thread that is executing the job, if that is known. */
+    default OptionalLong cpuMillis(Job job) {
+        return OptionalLong.empty();
     }
 
     /** Whether blocks take more than {@link WorkerCore#ROOMY_SHARE} of their memory. */

@@ -1,6 +1,5 @@
 package reckon.exchange;
 
-import reckon.protocol.Result;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import reckon.protocol.Order;
 import reckon.protocol.PeerMessage;
 import reckon.protocol.PeerMessage.Errand;
 import reckon.protocol.Report;
+import reckon.protocol.Result;
 import reckon.protocol.RunShape;
 
 /** One run on one worker: hands each event to the part that deals with it. */
@@ -332,12 +332,13 @@ final class WorkerRun {
     }
 
     void inherit(WorkerRun earlier, List<Integer> stages) {
-  for (Result result : Lists.filter(earlier.outputs.results(), each -> stages.contains(each.stage()))) {
-     earlier.outputs.moveTo(outputs, result.attempt());
-     replication.inherit(earlier.replication, result.attempt());
-  } }
+        for (Result result : Lists.filter(earlier.outputs.results(), each -> stages.contains(each.stage()))) {
+            earlier.outputs.moveTo(outputs, result.attempt());
+            replication.inherit(earlier.replication, result.attempt());
+        }
+    }
 
- boolean isSending() {
+    boolean isSending() {
         return outbox.isSending();
     }
 

@@ -34,9 +34,9 @@ public sealed interface Order {
     record Dismiss() implements Order {}
 
     /** Move the output of these stages from an earlier execution to this one, and end the earlier. */
- record Inherit(String run, String earlier, List<Integer> stages) implements Order {}
+    record Inherit(String run, String earlier, List<Integer> stages) implements Order {}
 
-/** Drop everything of the run. */
+    /** Drop everything of the run. */
     record End(String run) implements Order {}
 
     /** An order that waits for its run's plan. */

@@ -65,6 +65,11 @@ public sealed interface Report {
     /** @param replica the worker that synced its durable blocks */
     record Finished(String run, Result result, @Nullable String replica) implements InRun {}
 
+    /** The attempt has used no processor time for so long. It is repeated for as long as that lasts. */
+    record Hangs(String run, long attempt) implements InRun {
+        public static final int EVERY_MILLIS = 30_000;
+    }
+
     record Failed(String run, long attempt, ReckonException.Kind kind, String cause) implements InRun {}
 
     /**

@@ -35,6 +35,9 @@ final class Attempt {
     /** When it may next get leave to repeat an upload. */
     long nextHurryMillis;
 
+    /** Until when its worker's word holds that it uses no processor time. */
+    long hangsUntilMillis = Long.MIN_VALUE;
+
     String note = "";
 
     /** How often it has said that it cannot hear each source. */
@@ -58,6 +61,10 @@ final class Attempt {
 
     long leftSlotMillis(long now) {
         return isStoring() ? storingMillis : endedMillis < 0 ? now : endedMillis;
+    }
+
+    boolean hangs(long now) {
+        return now < hangsUntilMillis;
     }
 
     boolean isStoring() {

@@ -64,7 +64,9 @@ final class Balancer {
 
     private boolean copyElsewhere(Attempt attempt, List<Estimate> live, Speculation speculation) {
         Set<String> machines = machinesOf(attempt.task);
-        if (!Speculation.seemsToHang(live, attempt.task.attempts, machines.size())) {
+        boolean hangs = Speculation.canSpare(attempt.task.attempts)
+                && attempt.task.live.stream().allMatch(each -> each.hangs(run.now));
+        if (!hangs && !Speculation.seemsToHang(live, attempt.task.attempts, machines.size())) {
             return false;
         }
         Member idle = placement.idleFor(attempt.task, other -> !machines.contains(other.info.machine()));

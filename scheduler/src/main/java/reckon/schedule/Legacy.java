@@ -33,12 +33,16 @@ final class Legacy {
             }
         }
         kept = Lists.filter(earlier.stages, stage -> !revoked.get(stage.id));
-        choices = kept.stream().filter(stage -> stage.choice).flatMap(stage -> stage.accepted.stream()).toList();
+        choices = kept.stream()
+                .filter(stage -> stage.choice)
+                .flatMap(stage -> stage.accepted.stream())
+                .toList();
         unaccepted = new ArrayList<>(choices);
     }
 
     boolean isFor(RunRequest next) {
-        return next.execution() == earlier.request.execution() + 1 && next.agreed().isEmpty();
+        return next.execution() == earlier.request.execution() + 1
+                && next.agreed().isEmpty();
     }
 
     /** The name by which workers know the earlier execution. */

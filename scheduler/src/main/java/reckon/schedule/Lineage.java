@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import reckon.protocol.Homes;
 import reckon.protocol.Order;
 import reckon.protocol.Report;
@@ -282,7 +281,9 @@ final class Lineage {
         if (!lostChoices.isEmpty() && !placement.couldStartAgain()) {
             lostChoices.replaceAll((_, _) -> run.now);
         }
-        return lostChoices.values().stream().anyMatch(sinceMillis -> run.now - sinceMillis > CHOICE_WAIT_MILLIS) ? List.copyOf(lostChoices.keySet()) : List.of();
+        return lostChoices.values().stream().anyMatch(sinceMillis -> run.now - sinceMillis > CHOICE_WAIT_MILLIS)
+                ? List.copyOf(lostChoices.keySet())
+                : List.of();
     }
 
     /** A proposal was rejected, so the stage's choices are open again. */

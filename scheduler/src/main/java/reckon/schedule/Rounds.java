@@ -63,10 +63,11 @@ final class Rounds {
     }
 
     private void accept(String name) {
-  RoundItem item = Objects.requireNonNull(stageOf(name).item);
-  stageOf(name).accepted.add(new RoundItem(name, item.digest(), item.choice())); }
+        RoundItem item = Objects.requireNonNull(stageOf(name).item);
+        stageOf(name).accepted.add(new RoundItem(name, item.digest(), item.choice()));
+    }
 
- void decided(List<String> accepted, List<String> rejected) {
+    void decided(List<String> accepted, List<String> rejected) {
         accepted.forEach(this::accept);
         for (String name : rejected) {
             StageState stage = stageOf(name);

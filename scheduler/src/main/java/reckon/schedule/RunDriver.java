@@ -1,7 +1,7 @@
 package reckon.schedule;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -37,7 +37,7 @@ final class RunDriver {
     private final Set<String> awaited = new TreeSet<>();
 
     private @Nullable Legacy legacy;
-private boolean takingOver;
+    private boolean takingOver;
     private long lastInventoryMillis;
 
     RunDriver(Run run) {
@@ -73,18 +73,20 @@ private boolean takingOver;
     }
 
     /** The workers' inventories then say which of the finished tasks' blocks are still there. */
- void inherit(Legacy earlier) {
-   run.tallies.countOnFrom(earlier.tally());
-   earlier.finished().forEach(finished -> results.accept(finished.member(), finished.result(), null, false));
-   run.members.broadcast(begin);
-   run.members.broadcast(earlier.orderFor(run));
-   takeOver();
- }
+    void inherit(Legacy earlier) {
+        run.tallies.countOnFrom(earlier.tally());
+        earlier.finished().forEach(finished -> results.accept(finished.member(), finished.result(), null, false));
+        run.members.broadcast(begin);
+        run.members.broadcast(earlier.orderFor(run));
+        takeOver();
+    }
 
- /** Once it has asked for a restart. */
- Optional<Legacy> legacy() { return Optional.ofNullable(legacy); }
+    /** Once it has asked for a restart. */
+    Optional<Legacy> legacy() {
+        return Optional.ofNullable(legacy);
+    }
 
- private void finishTakingOver() {
+    private void finishTakingOver() {
         takingOver = false;
         run.avoided.addAll(awaited);
         progress.advance();
@@ -152,6 +154,8 @@ private boolean takingOver;
             case Report.Storing storing -> ifLive(storing.attempt(), attempt -> storing(attempt, storing));
             case Report.Failed failed -> ifLive(failed.attempt(), attempt -> recovery.failed(attempt, failed));
             case Report.Missing missing -> ifLive(missing.attempt(), attempt -> lineage.missing(attempt, missing));
+            case Report.Hangs hangs ->
+                ifLive(hangs.attempt(), attempt -> attempt.hangsUntilMillis = run.now + 2L * Report.Hangs.EVERY_MILLIS);
             case Report.Unheard unheard -> recovery.unheard(unheard);
         }
     }
@@ -217,9 +221,13 @@ private boolean takingOver;
         run.tallies.tick();
         placement.retryParked();
         placement.newlyParked().forEach(recovery::spareOneFor);
-        List<Task> choices = lineage.choicesLostForGood(); if (!choices.isEmpty() && run.stop()) { legacy = new Legacy(run, choices);
+        List<Task> choices = lineage.choicesLostForGood();
+        if (!choices.isEmpty() && run.stop()) {
+            legacy = new Legacy(run, choices);
             run.effects.restart(
-                    run.request.runId(), run.request.execution(), "The agreed output of " + choices.getFirst() + " was lost");
+                    run.request.runId(),
+                    run.request.execution(),
+                    "The agreed output of " + choices.getFirst() + " was lost");
         }
         failAtStandstill();
     }
@@ -232,16 +240,22 @@ private boolean takingOver;
                 > Math.min(Math.max(leastMillis, arrivingMillis * 3 / 2), LONGEST_TAKE_OVER_MILLIS);
     }
 
-    /** Other runs' tasks may hold the slots for long. A task that the store keeps turning away is no movement. */
+    /** Other runs' tasks may hold the slots for long.  */
     private void failAtStandstill() {
-        if (run.live.stream()
-                        .anyMatch(attempt -> attempt.state == AttemptView.State.RUNNING && attempt.task.throttles == 0)
+        if (run.live.stream().anyMatch(this::computes)
                 || run.members.load()
                         > run.live.stream().filter(Attempt::takesSlot).count()) {
             standstill.moved(run.now);
         } else if (standstill.isTooLong(run.now)) {
             recovery.giveUp(Standstill.gaveUp(waitingFor()));
         }
+    }
+
+    private boolean computes(Attempt attempt) {
+        return attempt.state == AttemptView.State.RUNNING
+                && !attempt.isStoring()
+                && !attempt.hangs(run.now)
+                && attempt.task.throttles == 0;
     }
 
     void balance() {

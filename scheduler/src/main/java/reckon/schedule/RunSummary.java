@@ -37,6 +37,11 @@ final class RunSummary {
 
     /** What holds up a run that has workers for its tasks. */
     static String waitingFor(Run run) {
+        for (Attempt attempt : run.live) {
+            if (attempt.task.live.stream().allMatch(each -> each.hangs(run.now))) {
+                return attempt.task + ", which hangs on worker " + attempt.member.info.id();
+            }
+        }
         for (StageState stage : run.stages) {
             int redoing = stage.redoing();
             if (redoing > 0) {

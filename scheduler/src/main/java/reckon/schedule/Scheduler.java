@@ -48,11 +48,12 @@ public final class Scheduler {
     private static final class Pending {
         final RunRequest request;
         final Standstill standstill;
-final @Nullable Legacy legacy;
+        final @Nullable Legacy legacy;
         long askedMillis = Long.MIN_VALUE / 2;
         int asks;
 
-        Pending(RunRequest request, @Nullable Legacy legacy, long now) { this.legacy = legacy;
+        Pending(RunRequest request, @Nullable Legacy legacy, long now) {
+            this.legacy = legacy;
             this.request = request;
             this.standstill = new Standstill(request.hasDeadline(), now);
         }
@@ -97,8 +98,16 @@ final @Nullable Legacy legacy;
         if (runs.containsKey(request.name()) || pending.containsKey(request.name())) {
             return;
         }
-        Legacy legacy = driver(request.runId()).flatMap(RunDriver::legacy).filter(left -> left.isFor(request)).orElse(null);
- if (legacy == null) { end(request.runId(), nowMillis); } else { runs.remove(legacy.name()); legacy.propose(request, List.of()); }
+        Legacy legacy = driver(request.runId())
+                .flatMap(RunDriver::legacy)
+                .filter(left -> left.isFor(request))
+                .orElse(null);
+        if (legacy == null) {
+            end(request.runId(), nowMillis);
+        } else {
+            runs.remove(legacy.name());
+            legacy.propose(request, List.of());
+        }
         ended.remove(request.runId());
 
         pending.put(request.name(), new Pending(request, legacy, now));
@@ -112,9 +121,11 @@ final @Nullable Legacy legacy;
         driver(runId)
                 .filter(driver -> driver.run.request.execution() == execution && !driver.run.over)
                 .ifPresent(driver -> driver.decided(accepted, rejected));
- for (Pending run : pending.values()) {
-   if (run.legacy != null && run.request.runId().equals(runId) && run.request.execution() == execution) { run.legacy.propose(run.request, accepted); }
- }
+        for (Pending run : pending.values()) {
+            if (run.legacy != null && run.request.runId().equals(runId) && run.request.execution() == execution) {
+                run.legacy.propose(run.request, accepted);
+            }
+        }
         dispatch(null);
     }
 
@@ -276,9 +287,12 @@ final @Nullable Legacy legacy;
                         Kind.TRANSIENT,
                         Standstill.gaveUp(RunSummary.WORKERS));
             } else if (run.legacy != null) {
-   if (run.legacy.isAgreed() && !members.roster().isEmpty()) { begin(run.legacy.agreedIn(run.request), newShape(run.request)).inherit(run.legacy); }
- } else if (holders.isEmpty() && hasSettled() && !members.roster().isEmpty()) {
-   begin(run.request, newShape(run.request)).beginAfresh();
+                if (run.legacy.isAgreed() && !members.roster().isEmpty()) {
+                    begin(run.legacy.agreedIn(run.request), newShape(run.request))
+                            .inherit(run.legacy);
+                }
+            } else if (holders.isEmpty() && hasSettled() && !members.roster().isEmpty()) {
+                begin(run.request, newShape(run.request)).beginAfresh();
             } else if (!holders.isEmpty() && now - run.askedMillis >= ASK_AGAIN_MILLIS) {
                 run.askedMillis = now;
                 members.send(holders.get(run.asks++ % holders.size()), new Order.SendShape(name));
@@ -286,9 +300,11 @@ final @Nullable Legacy legacy;
         }
     }
 
-    private RunShape newShape(RunRequest request) { return RunShape.of(request.name(), members.term(), members.roster(), request.plan(), topology); }
+    private RunShape newShape(RunRequest request) {
+        return RunShape.of(request.name(), members.term(), members.roster(), request.plan(), topology);
+    }
 
-private RunDriver begin(RunRequest request, RunShape shape) {
+    private RunDriver begin(RunRequest request, RunShape shape) {
         var driver = new RunDriver(new Run(request, shape, topology, members, effects, now));
         pending.remove(request.name());
         runs.put(request.name(), driver);
@@ -336,7 +352,11 @@ private RunDriver begin(RunRequest request, RunShape shape) {
 
         private void endLeftOvers(Member member) {
             for (String name : member.runs) {
-                if (!runs.containsKey(name) && !pending.containsKey(name) && pending.values().stream().noneMatch(run -> run.legacy != null && run.legacy.name().equals(name))) {
+                if (!runs.containsKey(name)
+                        && !pending.containsKey(name)
+                        && pending.values().stream()
+                                .noneMatch(run ->
+                                        run.legacy != null && run.legacy.name().equals(name))) {
                     String runId = RunRequest.runIdOf(name);
                     if (ended.contains(runId) || driver(runId).isPresent() || now - startMillis > ORPHAN_MILLIS) {
                         members.send(member, new Order.End(name));

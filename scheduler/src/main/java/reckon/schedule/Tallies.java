@@ -56,11 +56,15 @@ final class Tallies {
     }
 
     /** For the next execution to count on from. */
- Tally closing() { return count(run.members.nextAttemptId(), true); }
+    Tally closing() {
+        return count(run.members.nextAttemptId(), true);
+    }
 
- void countOnFrom(Tally closing) { inherited = closing; }
+    void countOnFrom(Tally closing) {
+        inherited = closing;
+    }
 
- /** Of all attempts so far, the running ones included. */
+    /** Of all attempts so far, the running ones included. */
     Tally total() {
         return count(0, true);
     }

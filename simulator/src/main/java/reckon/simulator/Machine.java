@@ -22,6 +22,9 @@ final class Machine {
         }
     }
 
+    /** A task on a machine that is so slow hangs. */
+    static final double HANGING = 1e9;
+
     final String name;
     final Line out;
     final Line in;

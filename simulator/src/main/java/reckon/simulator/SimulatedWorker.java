@@ -2,6 +2,7 @@ package reckon.simulator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import reckon.exchange.FoldStep;
@@ -86,6 +87,11 @@ final class SimulatedWorker extends Node implements WorkerEffects {
     @Override
     public boolean isShortOfRoom() {
         return store.isShortOfRoom();
+    }
+
+    @Override
+    public OptionalLong cpuMillis(Job job) {
+        return OptionalLong.of(machine.slowness < Machine.HANGING ? events.millis() : 0);
     }
 
     void drain() {

@@ -1,13 +1,12 @@
 package reckon.simulator;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,16 +20,17 @@ class LostChoiceTest {
     private static final int LOST = CHOICES - 1;
 
     private final Map<Integer, Set<Machine>> holders = new HashMap<>();
-private final int[] draws = new int[CHOICES];
+    private final int[] draws = new int[CHOICES];
 
     private Scenario night() {
         var plan = new PlanBuilder();
         int[] choices = IntStream.range(0, CHOICES).map(_ -> plan.stage(1, 2)).toArray();
         IntStream.of(choices).forEach(choice -> plan.writes(plan.stage(4, 0.5, plan.hash(choice, 4, 1_000_000))));
-        var night = new Scenario(ClusterModel.of(24, 1, 1), plan.round(true, choices).build(), 1);
-        
+        var night = new Scenario(
+                ClusterModel.of(24, 1, 1), plan.round(true, choices).build(), 1);
+
         night.simulation.network.tap = (from, to, packet) -> {
-            if (packet.message() instanceof PeerMessage.Seal seal ) {
+            if (packet.message() instanceof PeerMessage.Seal seal) {
                 holders.putIfAbsent(seal.result().stage(), new LinkedHashSet<>(List.of(from.machine, to.machine)));
             }
             return List.of(packet);
@@ -53,7 +53,12 @@ private final int[] draws = new int[CHOICES];
         Scenario night = night().run();
         assertThat(night.seconds()).isPositive();
         assertThat(night.run.restarts).isEqualTo(1);
-        assertThat(IntStream.range(0, CHOICES).filter(stage -> draws[stage] > 0)).hasSizeLessThan(3).isEqualTo(IntStream.range(0, CHOICES).filter(stage -> holders.get(stage).equals(holders.get(LOST))).boxed().toList());
+        assertThat(IntStream.range(0, CHOICES).filter(stage -> draws[stage] > 0))
+                .hasSizeLessThan(3)
+                .isEqualTo(IntStream.range(0, CHOICES)
+                        .filter(stage -> holders.get(stage).equals(holders.get(LOST)))
+                        .boxed()
+                        .toList());
         assertThat(night.redoneShare()).isBetween(0.005, 0.05);
     }
 

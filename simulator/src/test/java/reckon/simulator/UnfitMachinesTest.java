@@ -61,7 +61,7 @@ class UnfitMachinesTest {
                 .filter(machine -> machine != sound)
                 .forEach(machine -> night.faults.slowDown(night.machine(machine), 1e9, Faults.FOR_GOOD));
         night.simulation.submit(night.plan, true);
-        assertThat(night.simulation.finish(3_600)).isTrue();
+        assertThat(night.simulation.finish(200)).isTrue();
     }
 
     /** The first stage runs on the sound machine, so the other has no output that anybody could miss. */

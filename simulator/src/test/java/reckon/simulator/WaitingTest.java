@@ -121,6 +121,25 @@ class WaitingTest {
         assertThat(failureAfterAnHour(night)).contains("SlowDown");
     }
 
+    @Test
+    void aTaskThatHangsWhereverItRunsFailsTheRunByName() {
+        var plan = new PlanBuilder();
+        plan.stage(1, 1);
+        Scenario night = new Scenario(ClusterModel.of(2, 1, 1), plan.build(), 1);
+        night.simulation.machines.forEach(machine -> night.faults.slowDown(machine, Machine.HANGING, Faults.FOR_GOOD));
+        assertThat(night.runFor(HOUR + 100).run.failures)
+                .singleElement()
+                .asString()
+                .contains("task 0 of stage 0", "hangs on worker");
+    }
+
+    @Test
+    void aTaskThatComputesForOverAnHourIsWaitedFor() {
+        var plan = new PlanBuilder();
+        plan.stage(1, HOUR + 200);
+        assertThat(night(plan).runFor(2 * HOUR).seconds()).isGreaterThan(HOUR + 200);
+    }
+
     private static String failureAfterAnHour(Scenario night) {
         assertThat(night.runFor(HOUR + 10).run.failures).hasSize(1);
         assertThat(night.simulation.events.seconds() - night.run.submittedSeconds)

@@ -22,27 +22,38 @@ class WireFormatTest {
         Stream.of(Message.class, Order.class, Report.class)
                 .flatMap(WireFormatTest::kinds)
                 .forEach(unseen::add);
+        var plan = new PlanBuilder();
+        plan.stage(1, 1);
+        var hanging = new Simulation(ClusterModel.of(1, 1, 1), 1);
+        hanging.machines.getFirst().slowness = Machine.HANGING;
+        hanging.network.tap = checking(unseen);
+        hanging.submit(plan.build(), false);
+        hanging.finish(100);
         for (long seed = 0; seed < 400 && !unseen.isEmpty(); seed++) {
             var night = new RandomNight(seed, seed % 2 == 0 ? Topology.FLAT : Topology.GRID);
-            night.simulation.network.tap = (_, _, packet) -> {
-                Object body = switch (packet.message()) {
-                    case Message.FromWorker up -> up.report();
-                    case Message.FromLeader down -> down.order();
-                    default -> packet.message();
-                };
-                if (body != packet.message()) {
-                    unseen.remove(packet.message().getClass().getName());
-                }
-                if (!unseen.remove(body.getClass().getName())) {
-                    return List.of(packet);
-                }
-                Message decoded = Packing.unpack(Packing.pack(packet.message()));
-                assertThat(decoded).usingRecursiveComparison().isEqualTo(packet.message());
-                return List.of(new Packet(decoded, packet.payloads()));
-            };
+            night.simulation.network.tap = checking(unseen);
             night.withOutages().run();
         }
         assertThat(unseen).isEmpty();
+    }
+
+    private static Network.Tap checking(Set<String> unseen) {
+        return (_, _, packet) -> {
+            Object body = switch (packet.message()) {
+                case Message.FromWorker up -> up.report();
+                case Message.FromLeader down -> down.order();
+                default -> packet.message();
+            };
+            if (body != packet.message()) {
+                unseen.remove(packet.message().getClass().getName());
+            }
+            if (!unseen.remove(body.getClass().getName())) {
+                return List.of(packet);
+            }
+            Message decoded = Packing.unpack(Packing.pack(packet.message()));
+            assertThat(decoded).usingRecursiveComparison().isEqualTo(packet.message());
+            return List.of(new Packet(decoded, packet.payloads()));
+        };
     }
 
     private static Stream<String> kinds(Class<?> type) {
