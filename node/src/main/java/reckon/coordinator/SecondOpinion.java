@@ -35,9 +35,10 @@ final class SecondOpinion {
         }
         Thread.ofPlatform().name("second-opinion").daemon().start(() -> {
             try {
+                Logbook logbook = new Logbook(services.warehouse());
                 if (services.majority()
                         .read(LedgerView::warehouse)
-                        .map(new Logbook(services.warehouse())::has)
+                        .map(mark -> logbook.identity().isPresent() && logbook.hasInItsEpoch(mark))
                         .orElse(true)) {
                     services.warehouse().checkWritable();
                     services.transport()

@@ -103,6 +103,10 @@ public final class Logbook {
         this.records = warehouse.records();
     }
 
+    static boolean owns(String record) {
+        return record.equals(IDENTITY) || record.startsWith(PREFIX);
+    }
+
     /** Empty for a place that no ledger has taken yet. */
     public Optional<String> identity() {
         return records.parse(IDENTITY, in -> parseIdentity(in.readAllBytes())).map(identity -> {

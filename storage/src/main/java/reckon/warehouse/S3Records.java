@@ -6,20 +6,22 @@ import reckon.s3.S3Address;
 import reckon.s3.S3Store;
 
 /** A record is an object that is written on the condition that there is none. */
-record S3Records(S3Store store, S3Address folder) implements Records {
+record S3Records(S3Store store, LockedObjects objects, S3Address folder) implements Records {
     @Override
     public boolean create(String name, byte[] bytes) {
-        return store.create(folder.resolve(name), bytes);
+        return objects.create(folder.resolve(name), bytes);
     }
 
     @Override
     public boolean exists(String name) {
-        return store.head(folder.resolve(name)).isPresent();
+        return objects.exists(folder.resolve(name));
     }
 
     @Override
     public <T> Optional<T> parse(String name, S3Store.Parser<T> parser) {
-        return store.parse(folder.resolve(name), parser);
+        return Logbook.owns(name)
+                ? objects.parseAndKeep(folder.resolve(name), parser)
+                : objects.parse(folder.resolve(name), parser);
     }
 
     @Override
@@ -43,6 +45,6 @@ record S3Records(S3Store store, S3Address folder) implements Records {
 
     @Override
     public Records within(String name) {
-        return new S3Records(store, folder.resolve(name));
+        return new S3Records(store, objects, folder.resolve(name));
     }
 }

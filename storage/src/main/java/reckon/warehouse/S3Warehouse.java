@@ -31,6 +31,7 @@ final class S3Warehouse implements Warehouse {
     private final S3Store store;
     private final S3Layout layout;
     private final Sweeps sweeps;
+    private final LockedObjects objects;
 
     S3Warehouse(S3Store store, S3Layout layout) {
         this(store, layout, new Sweeps(System::nanoTime));
@@ -40,6 +41,7 @@ final class S3Warehouse implements Warehouse {
         this.sweeps = sweeps;
         this.store = store;
         this.layout = layout;
+        objects = new LockedObjects(store);
     }
 
     @Override
@@ -54,7 +56,7 @@ final class S3Warehouse implements Warehouse {
         S3Address address = layout.manifest(receipt.key());
         Manifest own = new Manifest(receipt, layout.here(publication.files()));
         // Looking first also guards a store that ignores the condition on the write.
-        if (readAny(address, false).isPresent() || !store.create(address, own.bytes())) {
+        if (readAny(address, false).isPresent() || !objects.create(address, own.bytes())) {
             Manifest found = readAny(address, true)
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"));
@@ -139,7 +141,7 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public Records records() {
-        return new S3Records(store, layout.records());
+        return new S3Records(store, objects, layout.records());
     }
 
     @Override
@@ -274,6 +276,6 @@ final class S3Warehouse implements Warehouse {
     }
 
     private Optional<Manifest> readAny(S3Address address, boolean withFiles) {
-        return store.parse(address, in -> Manifest.read(in, address.toString(), withFiles));
+        return objects.parse(address, in -> Manifest.read(in, address.toString(), withFiles));
     }
 }
