@@ -1,5 +1,7 @@
 # A constant NaN beside `next_number` or a macro lost its sign
 
+What was left here is now a definition: see [duckdb-faults.md](duckdb-faults.md#the-known-issues).
+
 - **Found by** a developer (a model), in a sweep of constants.
 - **Cause.** DuckDB computes a constant argument as it binds, and its description of the plan prints every NaN alike. Such a statement runs whole if it can. Otherwise the NaN was taken as positive.
 - **Fix.** The constant keeps the position of its formula. `NanSigns` finds that formula in the statement or a macro, and computes it alone.

@@ -1,5 +1,7 @@
 # The reference read `03:15:00 PM` in `from_json` as 03:15
 
+What was left here is now refused: see [duckdb-faults.md](duckdb-faults.md#the-known-issues).
+
 - **Found by** the developer (a model) who guarded the reference's other casts.
 - **Cause.** For nested times the reference only tries the engine's form, to see whether a guard fails. `from_json` and `TRY_CAST` give NULL instead of failing.
 - **Fix.** `NestedTimes` has `from_json` take the times out as text, and puts the engine's guarded cast around it. A written cast of a nested value gets that cast around its operand.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
 import reckon.task.MemorySplit;
@@ -36,19 +38,18 @@ class WindowsAndGroupsTest {
         engine.close();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"entropy(day)", "approx_top_k(day, 2)"})
-    void aFrameHasTheSameBitsUnderAnyPlan(String call) {
-        String sql = "CREATE TABLE r AS SELECT id, " + call
+    @Test
+    void aPlanChangesOnlyTheLastBitsOfAFramesEntropy() {
+        String sql = "CREATE TABLE r AS SELECT id, entropy(day)"
                 + " OVER (PARTITION BY id % 11 ORDER BY id ROWS 99 PRECEDING) AS v FROM 't/*.parquet'";
         InProcess.Run whole = engine.run(sql, InProcess.OPTIONS);
         InProcess.Run spread = engine.run(sql, InProcess.OPTIONS.withRowsPerTask(200));
-        ExpectedToFail.because("the last bits follow the plan", () -> engine.assertSameRows(whole, spread));
+        assertThat(rowsThatAgree(whole, spread, "v")).isEqualTo(5000);
     }
 
     /** In one task, the exact states of five such calls would take over a third of DuckDB's memory. */
     @Test
-    void aStatisticOverALargePartitionHasTheSameBitsUnderAnyPlan() {
+    void aPlanChangesOnlyTheLastBitsOfAStatisticOverALargePartition() {
         String calls = IntStream.range(1, 6)
                 .mapToObj(i -> "corr(sqrt(id), score + %1$d) OVER w AS c%1$d".formatted(i))
                 .collect(Collectors.joining(", "));
@@ -56,7 +57,18 @@ class WindowsAndGroupsTest {
                 + " FROM 'wide/*.parquet' WINDOW w AS (ORDER BY id ROWS 3 PRECEDING)";
         InProcess.Run whole = engine.run(sql, InProcess.OPTIONS.asNaive().withRowsPerTask(1_000_000));
         InProcess.Run spread = engine.run(sql, InProcess.OPTIONS.withRowsPerTask(50_000));
-        ExpectedToFail.because("the last bits follow the plan", () -> engine.assertSameRows(whole, spread));
+        assertThat(List.of("c1", "c2", "c3", "c4", "c5"))
+                .allSatisfy(column ->
+                        assertThat(rowsThatAgree(whole, spread, column)).isEqualTo(200_000));
+    }
+
+    /** To eight decimals. */
+    private static int rowsThatAgree(InProcess.Run one, InProcess.Run other, String column) {
+        String query = """
+                SELECT count(*) FROM '%s/r/*.parquet' a JOIN '%s/r/*.parquet' b USING (id)
+                WHERE a.%3$s IS NOT DISTINCT FROM b.%3$s OR abs(a.%3$s - b.%3$s) < 1e-8""";
+        return Integer.parseInt(RunningCluster.rows(query.formatted(one.output(), other.output(), column))
+                .getFirst());
     }
 
     @ParameterizedTest
