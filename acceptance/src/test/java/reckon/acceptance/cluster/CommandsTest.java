@@ -259,6 +259,7 @@ class CommandsTest {
                 FROM read_parquet('orders/*.parquet')
                 WHERE id <= CAST(getvariable('up_to') AS INT)
                   AND id NOT IN (SELECT id FROM read_parquet('published/*/billed/*.parquet', columns = {id: 'INTEGER'}));
+                CREATE UNIQUE INDEX billed_ids ON billed (id);
                 """;
         var one = CompletableFuture.supplyAsync(
                 () -> cluster.run("new-1", sql, "--set", "up_to=20"), Thread::startVirtualThread);

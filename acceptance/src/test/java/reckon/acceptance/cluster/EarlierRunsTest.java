@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import reckon.local.LocalCluster;
@@ -35,7 +36,8 @@ import reckon.local.NodeProcess;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code published/} shows, on real processes. Each test has keys, tables and series of its own. */
-@Execution(ExecutionMode.SAME_THREAD)
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("EarlierRunsTest")
 class EarlierRunsTest {
     private static final String NEVER = "(SELECT max(hash(a.range, b.range)) FROM range(1000000) a, range(1000000) b)";
 
@@ -211,8 +213,9 @@ class EarlierRunsTest {
         cluster.call("coordinator", "recover").expect(0);
 
         assertRefused("r-3", numbered("rebuilt", path, 6), "retired");
-        assertRefused("r-4", numbered("rebuilt", path, 6), "'r-3'");
-        assertThat(table(publish("r-4", numbered("rebuilt", path, 5)), "rebuilt"))
+        submit("r-4", numbered("rebuilt", path, 5));
+        assertThat(ended("r-4").path("error").asString()).contains("already claimed", "'r-3'");
+        assertThat(table(publish("r-4", numbered("rebuilt", path, 5), "allow_duplicates", true), "rebuilt"))
                 .containsExactly("3,9", "4,10");
     }
 
@@ -284,7 +287,8 @@ class EarlierRunsTest {
     void aRunThatIsPlannedAgainBillsTheFilesThatItWasAdmittedWith() throws Exception {
         String night = """
                 CREATE TABLE p AS SELECT id, next_number('p', row_number() OVER (ORDER BY id)) AS no FROM '%s/*.parquet'
-                ANTI JOIN read_parquet('published/*/p/*.parquet', columns = {id: 'BIGINT'}) USING (id);""";
+                ANTI JOIN read_parquet('published/*/p/*.parquet', columns = {id: 'BIGINT'}) USING (id);
+                CREATE UNIQUE INDEX p_ids ON p (id);""";
         List<String> nights = List.of("p-1", "p-2", "p-3");
         submit("p-0", "CREATE TABLE p0 AS SELECT " + NEVER + " AS id, next_number('p', row_number() OVER ())");
         for (String key : nights) {
@@ -304,8 +308,9 @@ class EarlierRunsTest {
     }
 
     private static String numbered(String table, String path, int upTo) {
-        return "CREATE TABLE %s AS SELECT id, next_number('%s', row_number() OVER (ORDER BY id)) AS no %s;"
-                .formatted(table, table, notIn(path, upTo));
+        return """
+                CREATE TABLE %1$s AS SELECT id, next_number('%1$s', row_number() OVER (ORDER BY id)) AS no %2$s;
+                CREATE UNIQUE INDEX %1$s_ids ON %1$s (id);""".formatted(table, notIn(path, upTo));
     }
 
     private static String notIn(String path, int upTo) {
