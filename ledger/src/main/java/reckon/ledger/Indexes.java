@@ -199,10 +199,20 @@ public final class Indexes {
      * dropped one of their indexes, so that a misspelt name adopts nothing.
      */
     public List<Run> adoptable(RunProfile profile, String index) {
-        List<Run> own = Lists.filter(runs.standingBeside(null), run -> precedes(run, profile));
-        return own.stream().allMatch(run -> undeclared(profile, run).isEmpty())
-                ? Lists.filter(own, run -> lacks(run, index))
+        return runs.standingBeside(null).stream()
+                        .filter(run -> precedes(run, profile))
+                        .allMatch(run -> undeclared(profile, run).isEmpty())
+                ? earlierForms(profile, index)
                 : List.of();
+    }
+
+    /** Those of {@link #lacking} that the pipeline may have run before it had the index: they have no other's. */
+    public List<Run> earlierForms(RunProfile profile, String index) {
+        return Lists.filter(
+                runs.standingBeside(null),
+                run -> precedes(run, profile)
+                        && lacks(run, index)
+                        && profile.use().declared().containsAll(declaredBy(run.key())));
     }
 
     /** What lets the pipeline share its series with the standing runs as they are, and with later ones of their kinds. */

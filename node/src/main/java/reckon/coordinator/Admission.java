@@ -303,12 +303,17 @@ final class Admission {
 
     ObjectNode explain(PipelineRequest request) {
         LastSeen.require(request, services.majority());
-        return withPlanning(request, Instant.now(), Planning::explain);
+        return services.planning()
+                .with(request, Instant.now(), viewOf(request), _ -> true, scheduler, new Laps(), Planning::explain);
     }
 
-    <T> T withPlanning(PipelineRequest request, Instant now, Function<Planning, T> work) {
-        PublishedView view = new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
-        return services.planning().with(request, now, view, _ -> true, scheduler, new Laps(), work);
+    <T> T planWithoutClaims(PipelineRequest request, Instant now, Function<Planning, T> work) {
+        return services.planning()
+                .with(request, now, viewOf(request).withoutClaims(), _ -> true, scheduler, new Laps(), work);
+    }
+
+    private PublishedView viewOf(PipelineRequest request) {
+        return new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
     }
 
     /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */

@@ -12,11 +12,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import reckon.api.IndexRequests;
 import reckon.api.PipelineRequest;
+import reckon.api.RunStatus;
 import reckon.coordinator.ClaimBuilder.Target;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
 import reckon.ledger.Run;
+import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
@@ -76,10 +78,13 @@ final class AdoptionRequest {
         Optional<Billing> billing = Optional.of(request)
                 .filter(_ -> !request.input().isEmpty())
                 .map(_ -> builder.admission()
-                        .withPlanning(request, Instant.now(), planning -> new Billing(request, planning)));
+                        .planWithoutClaims(request, Instant.now(), planning -> new Billing(request, planning)));
         RunProfile profile = billing.map(bound -> bound.profile("")).orElseGet(this::profileOfText);
-        if (wish.skip()) {
-            skip(profile);
+        if (wish.skip() && only != null) {
+            String key = only.key();
+            builder.publisher().amend(Lists.map(names, name -> new Amendment.Skipped(key, name)));
+        } else if (wish.skip()) {
+            skipWhatIsNotExact(profile, billing);
         } else if (wish.from() != null) {
             warnings.addAll(fromTables(wish.from(), profile, billing));
         } else if (only != null) {
@@ -128,17 +133,28 @@ final class AdoptionRequest {
         return new RunProfile(true, declared.tables(), List.of(), request.replaces(), null, use);
     }
 
-    private void skip(RunProfile profile) {
-        builder.publisher()
-                .amend(
-                        only == null
-                                ? Lists.filter(
-                                        before.indexes().skipsFor(profile),
-                                        skip -> wish.index() == null || names.contains(skip.index()))
-                                : Lists.map(
-                                        names,
-                                        name -> new Amendment.Skipped(
-                                                Objects.requireNonNull(only).key(), name)));
+    /** No run can adopt the pipeline's own earlier ones until it may share its series, so that is done in between. */
+    private void skipWhatIsNotExact(RunProfile profile, Optional<Billing> billing) {
+        List<Amendment> sharing = Lists.filter(
+                skips(before, profile),
+                skip -> skip instanceof Amendment.Exempted exempted
+                        && exempted.declared().equals(profile.use().declared()));
+        require(
+                billing.isPresent()
+                        || sharing.isEmpty()
+                        || names.stream()
+                                .allMatch(name -> before.indexes()
+                                        .earlierForms(profile, name)
+                                        .isEmpty()),
+                "Give --input and --set as for a run, so that this pipeline's own earlier runs are adopted and not skipped.");
+        builder.publisher().amend(sharing);
+        billing.ifPresent(bound -> warnings.addAll(builder.adoptExact(bound, profile, names::contains)));
+        builder.publisher().amend(skips(services.majority().read(LedgerView::published), profile));
+    }
+
+    private List<Amendment> skips(PublishedRuns published, RunProfile profile) {
+        return Lists.filter(
+                published.indexes().skipsFor(profile), skip -> wish.index() == null || names.contains(skip.index()));
     }
 
     private List<String> fromTables(String query, RunProfile profile, Optional<Billing> billing) {
@@ -201,8 +217,11 @@ final class AdoptionRequest {
     private void requireItsVariables(Run run) {
         Night night = run.profile().night();
         if (night == null) {
-            throw mistake("The release that published '" + run.key()
-                    + "' kept no record of its input. Use --from or --skip.");
+            warnings.add(
+                    ("The release of run '%s' kept too little to check this input and these variables. They are right"
+                                    + " if repeating that key with them and its old SQL returns its result.")
+                            .formatted(run.key()));
+            return;
         }
         SortedMap<String, String> given =
                 new Variables(Wording.variablesRead(request.sql(), request.variables())).hashes();
@@ -215,6 +234,17 @@ final class AdoptionRequest {
     }
 
     private void requireItsInput(Run run, SortedMap<String, PinnedFile> pinned) {
+        if (run.profile().night() == null) {
+            // A ledger that was rebuilt from the warehouse has no figures.
+            String figures = run.result().summary();
+            long files = figures.isEmpty()
+                    ? pinned.size()
+                    : Json.TEXT.readValue(figures, RunStatus.Figures.class).inputFiles();
+            require(
+                    files == pinned.size(),
+                    "Run '%s' read %d file(s), and this input has %d.".formatted(run.key(), files, pinned.size()));
+            return;
+        }
         InputVersions versions = new InputVersions(
                 services.warehouse().records(), services.planning().inputOf(request, builder.scheduler()));
         Map<String, Long> read = new TreeMap<>();

@@ -122,7 +122,7 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
     }
 
     Pipeline bind(PipelineRequest request, Instant now) {
-        return admission.withPlanning(request, now, Planning::pipeline);
+        return admission.planWithoutClaims(request, now, Planning::pipeline);
     }
 
     private List<KeyColumn> columnsOf(Keys keys, Target target, PipelineRequest request) {

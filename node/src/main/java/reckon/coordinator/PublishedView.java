@@ -42,12 +42,23 @@ public final class PublishedView {
     private final Warehouse warehouse;
     private final @Nullable String key;
     private final @Nullable String replaces;
+    private final boolean showsClaims;
     private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
     private final Set<String> fruitful = new HashSet<>();
     private final Set<String> empty = new ConcurrentSkipListSet<>();
 
     /** @param key null if the request has none, as for {@code explain} */
     PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
+        this(runs, warehouse, key, replaces, true);
+    }
+
+    private PublishedView(
+            PublishedRuns runs,
+            Warehouse warehouse,
+            @Nullable String key,
+            @Nullable String replaces,
+            boolean showsClaims) {
+        this.showsClaims = showsClaims;
         this.runs = runs;
         this.warehouse = warehouse;
         this.key = key;
@@ -63,8 +74,15 @@ public final class PublishedView {
         return new PublishedView(ledger.view().published(), warehouse, null, replaces);
     }
 
+    /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
+    PublishedView withoutClaims() {
+        return new PublishedView(runs, warehouse, key, replaces, false);
+    }
+
     public IndexHistory history(String index) {
-        return runs.indexes().history(index, key, replaces);
+        return showsClaims
+                ? runs.indexes().history(index, key, replaces)
+                : new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of());
     }
 
     PublishedRuns runs() {

@@ -6,6 +6,7 @@ import static reckon.acceptance.nights.Claim.on;
 import static reckon.acceptance.nights.Claim.shipments;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.parallel.Execution;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import reckon.acceptance.cluster.Manual;
 import tools.jackson.databind.JsonNode;
 
 /** Sound nights that look like a repeat. Each runs without any option. */
@@ -77,13 +77,24 @@ class NextNightsTest {
     }
 
     @Test
-    void afterTheRunbooksStepForNumbersThatABackupLacks() throws IOException {
-        String lost = Manual.blocks("docs/runbook.md", "sql").getFirst().replace("'INV'", "'$own'");
-        bill(4, Claim.IDS.billing("FROM $events"));
-        office.adopt(lost, "--skip").expect(0);
-        assertThat(table(office.publish("lost", lost), "lost_numbers").getLast())
-                .startsWith("270,");
-        bill(5, Claim.IDS.billing("FROM $events"));
+    void ofTwoPipelinesThatSharedASeriesBeforeEachGotItsIndex() throws IOException {
+        String undeclared = Claim.undeclared("FROM $events").replace("TEMP TABLE", "TABLE");
+        List<String> tables = List.of("freight", "fees");
+        office.write("events/a.csv", shipments(0, 300, 1));
+        tables.forEach(table -> office.publish(table, undeclared.replace("lines", table), "again", true));
+        for (String table : tables) {
+            String sql = (undeclared + "CREATE UNIQUE INDEX $own_lines ON lines (shipment);").replace("lines", table);
+            if (table.equals("fees")) {
+                assertThat(office.call(List.of("index", "adopt", office.file(sql), "--skip"))
+                                .expect(2)
+                                .err())
+                        .contains("--input");
+            }
+            office.adopt(sql, "--skip").expect(0);
+            bill(2 + tables.indexOf(table), sql);
+            office.write("events/a.csv", shipments(0, 300, 1));
+            assertThat(office.refusal("again", sql)).contains("by '" + office.key(table) + "'");
+        }
     }
 
     /** At any instant, these zones have different dates. */

@@ -157,7 +157,7 @@ final class Office {
                 .toArray());
     }
 
-    private Path file(String sql) throws IOException {
+    Path file(String sql) throws IOException {
         return Files.writeString(Files.createTempFile(input.getParent(), own, ".sql"), sql.replace("$own", own));
     }
 
