@@ -3,7 +3,9 @@ package reckon.planner.rewrite;
 import static reckon.planner.rewrite.NumberTags.text;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.AggregateCall;
@@ -28,8 +30,11 @@ final class CheckGaps {
     private final Context context;
     private final Rel.Numbering numbering;
     private final List<Step> steps = new ArrayList<>();
-    private final List<Rel> plainTags = new ArrayList<>();
-    private final List<Rel> sightings = new ArrayList<>();
+    private final List<Rel> shownTags = new ArrayList<>();
+    private final List<Rel> collected = new ArrayList<>();
+    /** Those of columns that every numbered row reaches. */
+    private final List<Sightings> complete = new ArrayList<>();
+
     private Rel.@Nullable Read numbered;
     private int line;
 
@@ -68,15 +73,18 @@ final class CheckGaps {
                 return pipeline;
             } else {
                 Rel.Read rows = site.share(tagged.rel(), "with numbers");
-                tagged.paths().forEach(path -> arrive(path, rows));
+                arrive(tagged.paths(), rows, site);
                 steps.add(step.withBody(Rels.exactly(rows, step.body().columns())));
             }
         }
         Rel.Read rows = Objects.requireNonNull(numbered);
-        Step check = new Step(context.newStepName(rows.step(), "gap check"), Role.CHECK, complaints(rows), line);
-        steps.add(check);
-        context.new Site(check, steps)
-                .note(
+        Step check = new Step(context.newStepName(rows.step(), "gap check"), Role.CHECK, rows, line);
+        Context.Site site = context.new Site(check, steps);
+        if (!collected.isEmpty()) {
+            add(Sightings.inTexts(collected, site, context.columns), false);
+        }
+        steps.add(check.withBody(complaints(rows)));
+        site.note(
                         "gaps",
                         true,
                         "Rows that are numbered on line " + line
@@ -84,59 +92,42 @@ final class CheckGaps {
         return context.withSteps(pipeline, steps);
     }
 
-    private void arrive(NumberPath path, Rel.Read output) {
-        if (path.hasPlainNumber()) {
-            plainTags.add(read(output, List.of(path.tag())));
-        } else {
-            path.places()
-                    .forEach(place -> sightings.add(new Rel.Project(
-                            output, List.of(new Assignment(textColumn("sightings"), path.sightingsIn(place))))));
+    private void arrive(List<NumberPath> paths, Rel.Read output, Context.Site site) {
+        Map<Column, List<NumberPath>> byColumn = new LinkedHashMap<>();
+        for (NumberPath path : paths) {
+            if (path.hasPlainNumber()) {
+                shownTags.add(read(output, List.of(path.tag())));
+            } else if (path.collected()) {
+                path.places()
+                        .forEach(place -> collected.add(new Rel.Project(
+                                output, List.of(new Assignment(textColumn("sightings"), path.sightingsIn(place))))));
+            } else {
+                path.places().forEach(place -> byColumn.computeIfAbsent(place.column(), _ -> new ArrayList<>()).add(path));
+            }
         }
+        byColumn.forEach((column, own) -> add(
+                Sightings.inColumn(output, column, own, site, context.columns),
+                own.stream().anyMatch(NumberPath::complete)));
     }
 
-    /** The tags of the numbers that were sighted, but for those whose value also stands for another number. */
-    private Rel sightedTags() {
-        Column all = textColumn("sightings");
-        Column one = textColumn("sighting");
-        Column digits = textColumn("digits");
-        Column value = textColumn("value_hash");
-        Column tag = textColumn("number_tag");
-        Expr parts = Expr.call("string_split", Type.listOf(Type.VARCHAR), all.ref(), NumberTags.SEPARATOR);
-        Rel each = new Rel.Project(
-                new Rel.Unnest(new Rel.Union(sightings, List.of(all)), List.of(new Assignment(one, parts))),
-                List.of(
-                        new Assignment(value, NumberTags.hashOf(one.ref())),
-                        new Assignment(digits, NumberTags.digitsOf(one.ref())),
-                        new Assignment(tag, NumberTags.tagOf(one.ref()))));
-
-        Column first = textColumn("first_tag");
-        Column last = textColumn("last_tag");
-        Rel byDigits = new Rel.Aggregate(
-                each,
-                List.of(value, digits),
-                List.of(AggregateCall.of(first, "min", tag.ref()), AggregateCall.of(last, "max", tag.ref())));
-        Column clear = context.columns.create("clear", Type.BOOLEAN);
-        Expr showOneNumber = Expr.and(List.of(
-                new Expr.Compare(Expr.Comparison.NOT_EQUAL, digits.ref(), text("")),
-                new Expr.Compare(Expr.Comparison.EQUAL, first.ref(), last.ref())));
-
-        Column allClear = context.columns.create("all_clear", Type.BOOLEAN);
-        Rel byValue = new Rel.Window(
-                Rel.Project.extend(byDigits, List.of(new Assignment(clear, showOneNumber))),
-                List.of(value),
-                List.of(),
-                List.of(),
-                List.of(WindowCall.of(allClear, "bool_and", clear.ref())));
-        return Rel.Project.keep(new Rel.Filter(byValue, allClear.ref()), List.of(first));
+    private void add(Sightings sightings, boolean ofAllNumbers) {
+        shownTags.add(sightings.tagsIfInDoubt());
+        if (ofAllNumbers) {
+            complete.add(sightings);
+        } else {
+            shownTags.add(sightings.tagsIfEvident());
+        }
     }
 
     private Rel complaints(Rel.Read rows) {
         Rel drawn = read(rows, List.of(numbering.series(), rows.columns().getLast()));
         Column series = drawn.columns().getFirst();
         Column tag = textColumn("number_tag");
-        List<Rel> arrivals = sightings.isEmpty() ? plainTags : Lists.join(plainTags, List.of(sightedTags()));
+        for (Sightings sightings : complete) {
+            drawn = sightings.ifInDoubt(drawn);
+        }
         Rel shown =
-                arrivals.isEmpty() ? new Rel.Values(List.of(tag), List.of()) : new Rel.Union(arrivals, List.of(tag));
+                shownTags.isEmpty() ? new Rel.Values(List.of(tag), List.of()) : new Rel.Union(shownTags, List.of(tag));
         Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), tag, false);
         Rel lost = new Rel.Join(Rel.JoinKind.ANTI, drawn, shown, List.of(tags), Expr.Literal.TRUE, null);
 

@@ -2,9 +2,11 @@ package reckon.planner.rewrite;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
+import reckon.planner.rewrite.NumberTags.Verdict;
 
 /**
  * One way by which drawn numbers arrive at an operator. {@link NumberTags} explains tags, shadows and sightings.
@@ -44,6 +46,11 @@ record NumberPath(Column tag, List<Place> places, boolean collected, boolean com
                 .findFirst();
     }
 
+    /** Of a path that is not collected. */
+    Verdict verdictOn(Place place, UnaryOperator<Expr> once) {
+        return Verdict.on(tag.ref(), place.column().ref(), place.shadow().ref(), place.column().id(), once);
+    }
+
     Expr sightingsIn(Place place) {
         Expr value = place.column().ref();
         Expr shadow = place.shadow().ref();
@@ -54,6 +61,6 @@ record NumberPath(Column tag, List<Place> places, boolean collected, boolean com
         }
         return place.plain()
                 ? NumberTags.plainSighting(tag.ref())
-                : NumberTags.sighting(tag.ref(), value, shadow, place.column().id());
+                : verdictOn(place, UnaryOperator.identity()).sighting();
     }
 }

@@ -1,6 +1,10 @@
 package reckon.planner.rewrite;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Type;
@@ -21,20 +25,30 @@ final class NumberTags {
 
     static final Expr SEPARATOR = text(",");
 
-    private static final String HOLE = "#";
+    static final Type HASH = Type.of(Type.Kind.UBIGINT);
 
-    /** The successor of 999 needs another digit. It may carry into those before it, lose one at either end, or not fit its type. */
-    private static final String SIGHTING = """
-            list_transform([{'text': #, 'shadow': #, 'number': #, 'next': CAST(CAST(# AS UBIGINT) + 1 AS VARCHAR), \
-            'place': #, 'tag': #, 'may_show': #}], lambda given: \
-            CASE WHEN given.text IS NOT NULL AND given.text IS DISTINCT FROM given.shadow THEN concat(list_min(list_transform(\
-            regexp_extract_all(given.text, '[0-9]+'), lambda run: CASE WHEN given.may_show AND suffix(run, given.number) \
-            AND coalesce(list_has_any(regexp_extract_all(given.shadow, '0*([0-9]+)', 1), list_transform(\
-            [left(run, -length(given.number)) || given.next] || CASE WHEN length(given.next) > length(given.number) \
-            THEN [CAST(TRY_CAST(run AS UHUGEINT) + 1 AS VARCHAR), left(run, -length(given.number)) || left(given.next, -1), \
-            left(run, -length(given.number)) || right(given.next, -1)] ELSE [] END, \
-            lambda digits: coalesce(nullif(ltrim(digits, '0'), ''), '0'))), length(given.next) > length(given.number)) \
-            THEN CAST(right(run, 38) AS HUGEINT) END)), ':', hash(given.text, given.place), ':') || given.tag END)[1]""";
+    private static final String HOLE = "#";
+    private static final Pattern NAMED_HOLE = Pattern.compile("#(\\w+)");
+
+    /**
+     * The first case is the usual one, in which the number alone tells the value from its shadow. It spares the search of
+     * every run. The successor of 999 needs another digit. It may carry into those before it, lose one at either end, or not
+     * fit its type.
+     */
+    private static final String DIGITS = """
+            CASE WHEN NOT #may_show THEN '' \
+            WHEN replace(#text, #number, #next) = #shadow AND #text <> #shadow \
+            AND ascii(substr(#text, instr(#text, #number) + length(#number), 1)) NOT BETWEEN 48 AND 57 \
+            THEN CASE WHEN ascii(right(replace(split_part(#text, #number, 1), '0', ''), 1)) NOT BETWEEN 48 AND 57 THEN #number \
+            ELSE regexp_extract(right(split_part(#text, #number, 1) || #number, 38), '[1-9][0-9]*$') END \
+            ELSE concat(list_min(list_transform(\
+            regexp_extract_all(#text, '[0-9]+'), lambda run: CASE WHEN suffix(run, #number) \
+            AND coalesce(list_has_any(regexp_extract_all(#shadow, '0*([0-9]+)', 1), list_transform(\
+            [left(run, -length(#number)) || #next] || CASE WHEN length(#next) > length(#number) \
+            THEN [CAST(TRY_CAST(run AS UHUGEINT) + 1 AS VARCHAR), left(run, -length(#number)) || left(#next, -1), \
+            left(run, -length(#number)) || right(#next, -1)] ELSE [] END, \
+            lambda digits: coalesce(nullif(ltrim(digits, '0'), ''), '0'))), length(#next) > length(#number)) \
+            THEN CAST(right(run, 38) AS HUGEINT) END))) END""";
 
     /** Where several numbers share a value, the runs of the value and of its shadow are compared in their order. */
     private static final String COUNTING_RUNS = """
@@ -64,21 +78,42 @@ final class NumberTags {
 
     /** Of the plain number, which can look like no other. */
     static Expr plainSighting(Expr tag) {
-        return sql("(# || ':' || # || ':' || #)", Type.VARCHAR, part(tag, " ", 1), tag, tag);
+        return new Verdict(numberOf(tag), tag, tag).sighting();
     }
 
-    /**
-     * NULL if the value does not depend on the number in this row.
-     *
-     * @param place tells the value's column from others
-     */
-    static Expr sighting(Expr tag, Expr value, Expr shadow, int place) {
-        Expr mayShow = value.type().isExact() || value.type().isFloatingPoint()
-                ? new Expr.Compare(Expr.Comparison.GREATER_OR_EQUAL, value, new Expr.Literal(value.type(), "0"))
-                : Expr.Literal.TRUE;
-        Expr number = part(tag, " ", 1);
-        Expr inSeries = Expr.call("concat", Type.VARCHAR, text(place + " "), part(tag, " ", 2));
-        return sql(SIGHTING, Type.VARCHAR, asText(value), asText(shadow), number, number, inSeries, tag, mayShow);
+    /** The parts of a sighting. */
+    record Verdict(Expr digits, Expr hash, Expr tag) {
+        static Verdict in(Expr sighting) {
+            return new Verdict(
+                    part(sighting, ":", 1), Expr.call("hash", HASH, part(sighting, ":", 2)), part(sighting, ":", 3));
+        }
+
+        /**
+         * The hash is NULL if the value does not depend on the number in this row.
+         *
+         * @param place tells the value's column from others
+         * @param once gives a column for a formula that is needed several times
+         */
+        static Verdict on(Expr tag, Expr value, Expr shadow, int place, UnaryOperator<Expr> once) {
+            Expr mayShow = value.type().isExact() || value.type().isFloatingPoint()
+                    ? new Expr.Compare(Expr.Comparison.GREATER_OR_EQUAL, value, new Expr.Literal(value.type(), "0"))
+                    : Expr.Literal.TRUE;
+            Expr next = sql("CAST(CAST(# AS UBIGINT) + 1::UBIGINT AS VARCHAR)", Type.VARCHAR, numberOf(tag));
+            Map<String, Expr> given = Map.of(
+                    "text", once.apply(asText(value)),
+                    "shadow", once.apply(asText(shadow)),
+                    "number", once.apply(numberOf(tag)),
+                    "next", once.apply(next),
+                    "series", part(tag, " ", 2),
+                    "may_show", mayShow);
+            String hash = "CASE WHEN #text IS NOT NULL AND #text IS DISTINCT FROM #shadow AND #number IS NOT NULL"
+                    + " THEN hash(#text, #series, " + place + ") END";
+            return new Verdict(sql(DIGITS, Type.VARCHAR, given), sql(hash, HASH, given), tag);
+        }
+
+        Expr sighting() {
+            return sql("(# || ':' || # || ':' || #)", Type.VARCHAR, digits, hash, tag);
+        }
     }
 
     /** Of the sightings in an aggregate's values, those that hold for its result. */
@@ -92,16 +127,16 @@ final class NumberTags {
         return sql(STILL_SIGHTED, Type.VARCHAR, runs, sightings);
     }
 
-    static Expr digitsOf(Expr sighting) {
-        return part(sighting, ":", 1);
+    /** By how much the digits exceed the number, as 2027000017 does 17. NULL if there are none. */
+    static Expr excess(Expr digits, Expr tag) {
+        return sql(
+                "CASE WHEN #digits = #number THEN 0 ELSE CAST(nullif(#digits, '') AS HUGEINT) - CAST(#number AS BIGINT) END",
+                Type.HUGEINT,
+                Map.of("digits", digits, "number", numberOf(tag)));
     }
 
-    static Expr hashOf(Expr sighting) {
-        return part(sighting, ":", 2);
-    }
-
-    static Expr tagOf(Expr sighting) {
-        return part(sighting, ":", 3);
+    private static Expr numberOf(Expr tag) {
+        return part(tag, " ", 1);
     }
 
     static Expr text(String text) {
@@ -114,6 +149,13 @@ final class NumberTags {
 
     private static Expr asText(Expr value) {
         return new Expr.Cast(value, Type.VARCHAR, false);
+    }
+
+    private static Expr sql(String text, Type type, Map<String, Expr> byName) {
+        return new Expr.Template(
+                List.of(NAMED_HOLE.split(text, -1)),
+                NAMED_HOLE.matcher(text).results().map(hole -> Objects.requireNonNull(byName.get(hole.group(1)))).toList(),
+                type);
     }
 
     private static Expr sql(String text, Type type, Expr... operands) {
