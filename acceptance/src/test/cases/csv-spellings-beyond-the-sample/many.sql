@@ -1,1 +1,1 @@
-CREATE TABLE t AS SELECT DISTINCT wide FROM '*.csv.gz';
+CREATE TABLE t AS SELECT count(DISTINCT wide) AS prices FROM '*.csv.gz';

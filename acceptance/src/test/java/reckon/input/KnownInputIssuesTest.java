@@ -20,9 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -36,14 +34,12 @@ import reckon.acceptance.planner.InProcess;
 import reckon.columns.Batches;
 import reckon.plan.Column;
 import reckon.plan.ExpectedFile;
-import reckon.plan.Json;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
 import reckon.plan.Split;
 import reckon.plan.night.InputRecord;
-import reckon.plan.night.Spellings;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
@@ -216,21 +212,14 @@ class KnownInputIssuesTest {
     }
 
     private int scan(Source source) {
-        return scan(source, (_, count) -> count);
-    }
-
-    /** @param result of the finished scan and its count of rows */
-    private <T> T scan(Source source, BiFunction<Scanner, Integer, T> result) {
         List<Split> splits = IntStream.range(0, source.files().size())
                 .mapToObj(file -> new Split(file, 0, 1))
                 .toList();
         try (var duck = reckon.duck.Database.open(
                         Databases.Settings.reading(Scanner.readableFolders(root.toString())));
                 Scanner rows = Scanner.open(root.toString(), source, splits, columns(source), List.of(), duck, true)) {
-            return result.apply(
-                    rows,
-                    Batches.collect(rows, Lists.map(columns(source), Column::type))
-                            .rows());
+            return Batches.collect(rows, Lists.map(columns(source), Column::type))
+                    .rows();
         }
     }
 
@@ -345,25 +334,6 @@ class KnownInputIssuesTest {
     }
 
     @Test
-    void anOddSpellingAmongVeryManyFractionsCanBeGroupedBy() throws IOException {
-        for (int depot = 10; depot < 50; depot++) {
-            write(depot + ".csv", "id,price/" + depot + ",19.99/");
-        }
-        write(
-                "11.csv",
-                IntStream.range(1, 600)
-                        .mapToObj(euros -> "11," + euros + ".33/11," + euros + ".44/")
-                        .collect(Collectors.joining("", "id,price/11,12.5/", "")));
-        Source source = checked("SELECT DISTINCT price FROM read_csv('*.csv')");
-        Spellings met = scan(source, (rows, _) -> rows.spellings());
-        assertThat(met.odd()).containsOnlyKeys("12.5");
-        ExpectedToFail.because(
-                "scans report only so many spellings",
-                () -> assertThatCode(() -> Spellings.requireOneEach(List.of(met)))
-                        .doesNotThrowAnyException());
-    }
-
-    @Test
     void aPriceWithFewerDecimalsThanTheSamplesCanBeJoinedBy() throws IOException {
         for (int depot = 10; depot < 50; depot++) {
             write(depot + ".csv", "id,price/" + depot + "," + (depot == 11 ? "12.5" : "19.99") + "/");
@@ -375,48 +345,6 @@ class KnownInputIssuesTest {
         ExpectedToFail.because(
                 "no scan sees how the other side spells it",
                 () -> assertThat(failure).isNull());
-    }
-
-    @Test
-    void aSecondSpellingFailsAStatementThatRunsWhole() throws IOException {
-        for (List<String> texts : List.of(List.of("1.1", "1.10"), List.of("0.50", "0.5"), List.of("17", "17.0"))) {
-            writeDepots(texts.getFirst(), texts.getLast());
-            for (String use : List.of("DISTINCT tariff", "tariff = 1.1", "sum(id) OVER (PARTITION BY tariff + 1)")) {
-                assertThatThrownBy(() -> runWhole(use, ""))
-                        .hasMessageContainingAll(texts.getLast() + " in 11.csv", "types = {'tariff': 'VARCHAR'}");
-            }
-            for (String type : List.of("VARCHAR", "DECIMAL(18,2)")) {
-                runWhole("DISTINCT tariff", ", types = {'tariff': '" + type + "'}");
-            }
-        }
-    }
-
-    @Test
-    void unevenDecimalsPassAStatementThatRunsWholeWhileNoNumberCanHaveTwoSpellings() throws IOException {
-        writeDepots("1.1", "2.50");
-        runWhole("tariff = 1.1", "");
-
-        String many = IntStream.range(1, 30_000)
-                .mapToObj(cents -> "%d.%02d".formatted(cents / 100, cents % 100))
-                .collect(Collectors.joining("/11,"));
-        writeDepots("99.90", many);
-        runWhole("tariff = 1.1", "");
-        writeDepots("99.9", many);
-        assertThatThrownBy(() -> runWhole("tariff = 1.1", "")).hasMessageContaining("99.9 in 10.csv");
-    }
-
-    /** The odd one is beyond the sample. */
-    private void writeDepots(String usual, String odd) throws IOException {
-        for (int depot = 10; depot < 50; depot++) {
-            write(depot + ".csv", "id,tariff/" + depot + "," + (depot == 11 ? odd : usual) + "/");
-        }
-    }
-
-    private void runWhole(String select, String options) {
-        Source source = checked(
-                "SELECT " + select + " FROM read_csv('*.csv'" + options + ") USING SAMPLE 100 PERCENT (bernoulli)");
-        Spellings met = scan(source, (rows, _) -> rows.spellings());
-        Spellings.requireOneEach(List.of(Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(met), Spellings.class)));
     }
 
     /** The first source of a query, as admission leaves it. */

@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -35,10 +36,11 @@ import reckon.plan.Pipeline;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Spellings;
 import reckon.plan.StagePlan;
+import reckon.plan.Type;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
-import reckon.plan.night.Spellings;
 import reckon.planner.rewrite.ReadFields;
 import reckon.s3.S3Address;
 import reckon.sql.BindSettings;
@@ -46,6 +48,7 @@ import reckon.sql.Binder;
 import reckon.sql.Databases;
 import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.SqlWriter;
 import reckon.task.SourceCopy;
 
 /**
@@ -63,7 +66,6 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     private final Path copies;
     private final Supplier<StagePlan> plan;
     private final Map<SourceSpec, String> tables = new HashMap<>();
-    private List<Spellings> spellings = List.of();
 
     /**
      * @param history what the warehouse shows to a run, if a cluster wrote it
@@ -184,8 +186,7 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
     }
 
     private String copyOf(Source source, List<Column> all, List<Column> read, Expr filter) {
-        record Copy(String glob, Spellings spellings) {}
-        List<Copy> made = Parallel.map(
+        List<String> files = Parallel.map(
                 IntStream.range(0, source.files().size())
                         .filter(file -> !source.spec().isTable()
                                 || source.files().get(file).pieces() > 0)
@@ -194,16 +195,21 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 Runtime.getRuntime().availableProcessors(),
                 file -> {
                     Path copy = copies.resolve(UUID.randomUUID() + ".parquet");
-                    return new Copy(
-                            Sql.glob(copy.toString()),
-                            SourceCopy.write(rootOf(source), source, file, read, filter, timeZone, copy));
+                    SourceCopy.write(rootOf(source), source, file, read, filter, timeZone, copy);
+                    return Sql.glob(copy.toString());
                 });
-        List<Spellings> met = Lists.join(spellings, Lists.map(made, Copy::spellings));
-        Spellings.requireOneEach(met);
-        spellings = met;
-        List<String> files = Lists.map(made, Copy::glob);
+        List<Column> own = new ArrayList<>(all);
+        for (Column column : all) {
+            for (Column spellings :
+                    Lists.filter(all, other -> Spellings.columnOf(other.name()).equals(Optional.of(column.name())))) {
+                own.remove(spellings);
+                if (read.contains(spellings)) {
+                    requireOneSpellingEach(files, column, spellings);
+                }
+            }
+        }
         String select = Sql.commas(
-                all,
+                own,
                 column -> "CAST(%s AS %s) AS %s"
                         .formatted(
                                 !files.isEmpty() && read.contains(column) ? "c" + column.id() : "NULL",
@@ -213,6 +219,29 @@ final class ReferenceInput implements ReferenceRun.Reader, AutoCloseable {
                 + (files.isEmpty()
                         ? " LIMIT 0)"
                         : " FROM read_parquet(" + Sql.list(files) + ", hive_partitioning = false))");
+    }
+
+    private void requireOneSpellingEach(List<String> files, Column column, Column spellings) {
+        Expr least = Expr.call("min", Type.VARCHAR, spellings.ref());
+        Expr greatest = Expr.call("max", Type.VARCHAR, spellings.ref());
+        String query = "SELECT %s FROM read_parquet(%s, hive_partitioning = false) GROUP BY %s HAVING %s LIMIT 1"
+                .formatted(
+                        SqlWriter.expression(Spellings.refusal(column.name(), column.type(), least, greatest), 0),
+                        Sql.list(files),
+                        SqlWriter.expression(Spellings.numberIn(spellings.ref()), 0),
+                        SqlWriter.expression(Spellings.differ(least, greatest), 0));
+        int threads = Runtime.getRuntime().availableProcessors();
+        try (Connection connection = Databases.open(
+                        new Databases.Settings(threads, 0, copies.resolve("spill"), timeZone, List.of(copies), ""));
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(query)) {
+            if (result.next()) {
+                throw new ReckonException(ReckonException.Kind.DATA, result.getString(1));
+            }
+        } catch (SQLException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.TRANSIENT, "Cannot read the copy of the input: " + e.getMessage(), e);
+        }
     }
 
     @Override

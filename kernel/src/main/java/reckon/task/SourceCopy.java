@@ -11,7 +11,6 @@ import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.Type;
-import reckon.plan.night.Spellings;
 import reckon.sql.Databases;
 import reckon.sql.PublishedTypes;
 import reckon.sql.Sql;
@@ -30,7 +29,7 @@ public final class SourceCopy {
      *
      * @param filter of which only the terms are applied that a scan can
      */
-    public static Spellings write(
+    public static void write(
             String root, Source source, int file, List<Column> columns, Expr filter, String timeZone, Path target) {
         List<Path> folders = Lists.join(Scanner.readableFolders(root), List.of(target.resolveSibling("")));
         List<Split> whole = List.of(new Split(file, 0, source.files().get(file).pieces()));
@@ -54,7 +53,6 @@ public final class SourceCopy {
                     "COPY (SELECT " + select + " FROM " + Input.table(0) + ") TO " + Sql.literal(target.toString())
                             + " (FORMAT parquet, USE_TMP_FILE false" + PublishedTypes.keepingSigns(columns) + ")",
                     List.of(Input.once(names, Streams.types(columns), rows)));
-            return rows.spellings();
         }
     }
 }

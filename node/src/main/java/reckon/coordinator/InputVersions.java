@@ -16,7 +16,6 @@ import reckon.plan.TaskReport;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.plan.night.Scanned;
-import reckon.plan.night.Spellings;
 import reckon.warehouse.Records;
 
 /** Keeps in the warehouse what each run read, and compares files with it. Its methods block. */
@@ -35,7 +34,6 @@ record InputVersions(Records records, InputFiles input) {
             requireAsCommitted(active.run(), night, sources, InputRecord.of(input.root(), sources, scans));
             return night;
         }
-        Spellings.requireOneEach(scans.stream().map(Scanned::spellings).toList());
         byte[] bytes = ahead.recordOf(active.run().id(), scans).orElseGet(() -> recordOf(active, scans));
         new Delivery(input, active.plan().request().expect()).requireFinished(sources);
 

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import reckon.plan.ReckonException;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.Scanned;
-import reckon.plan.night.Spellings;
 
 class EarlyRecordsTest {
     private final EarlyRecords records = new EarlyRecords();
@@ -33,6 +32,6 @@ class EarlyRecordsTest {
     }
 
     private static Scanned scanOf(String stamp) {
-        return new Scanned(0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)), Spellings.NONE);
+        return new Scanned(0, List.of(new FileRead("a.parquet", stamp, new long[] {0, 9}, 7)));
     }
 }

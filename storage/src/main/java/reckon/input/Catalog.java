@@ -25,7 +25,6 @@ import reckon.input.InputSite.SurveyRequest;
 import reckon.input.csv.CsvSource;
 import reckon.input.csv.TextReason;
 import reckon.input.table.Tables;
-import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Pipeline;
@@ -33,6 +32,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.Spellings;
 
 /** Pins the input of one run. Asked twice for one source, it gives the same files. Any thread may call it. */
 public final class Catalog implements AutoCloseable {
@@ -179,42 +179,48 @@ public final class Catalog implements AutoCloseable {
                             .get(column)))
                     .refuseIn(pipeline);
         }
-        return withOneSpellingEach(watching(pipeline));
+        return withSpellings(pipeline, read);
     }
 
-    /** How a statement that runs whole uses a column is not known, so any that was detected as numbers may hold codes. */
-    private Pipeline withOneSpellingEach(Pipeline pipeline) {
-        List<Rel> operators = pipeline.steps().stream()
+    /** Adds the fields of {@link Spellings}. How a statement that runs whole uses a column is not known, so any may hold codes. */
+    private Pipeline withSpellings(Pipeline pipeline, List<Source> read) {
+        Map<SourceSpec, Set<String>> onlyGrouped = watch(pipeline);
+        boolean anyRunsWhole = pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
-                .toList();
-        if (operators.stream()
-                .noneMatch(rel ->
-                        rel instanceof Rel.Opaque whole && !whole.tables().isEmpty())) {
-            return pipeline;
-        }
-        Map<SourceSpec, Set<String>> reaching = new HashMap<>();
-        for (Rel rel : operators) {
-            if (rel instanceof Rel.Scan(int source, List<Column> columns)) {
-                SourceSpec spec = pipeline.sources().get(source).spec();
-                columns.stream()
-                        .filter(column -> csv.containsKey(spec)
-                                && TextOrders.reachesWholeStatement(pipeline, source, column.name()))
-                        .forEach(column -> reaching.computeIfAbsent(spec, _ -> new HashSet<>())
-                                .add(Layout.keyOf(column.name())));
+                .anyMatch(rel ->
+                        rel instanceof Rel.Opaque whole && !whole.tables().isEmpty());
+        List<Source> sources = new ArrayList<>(pipeline.sources());
+        for (int index = 0; index < sources.size(); index++) {
+            SourceSpec spec = sources.get(index).spec();
+            CsvAdmission files = csv.get(spec);
+            if (files == null || (!anyRunsWhole && !onlyGrouped.containsKey(spec))) {
+                continue;
             }
+            Set<String> numbers = new HashSet<>();
+            files.files().forEach(file -> numbers.addAll(CsvSource.detectedNumbers(file.layout())));
+            Set<String> whole = new HashSet<>();
+            List<Source.Field> fields = new ArrayList<>(sources.get(index).fields());
+            for (Source.Field field : read.get(index).fields()) {
+                String key = Layout.keyOf(field.name());
+                if (numbers.contains(key) && TextOrders.reachesWholeStatement(pipeline, index, field.name())) {
+                    whole.add(key);
+                    fields.add(Spellings.fieldFor(field));
+                } else if (numbers.contains(key)
+                        && onlyGrouped.getOrDefault(spec, Set.of()).contains(key)) {
+                    fields.add(Spellings.fieldFor(field));
+                }
+            }
+            Source marked = Pins.with(pin(spec), layout -> CsvSource.forWholeStatement(layout, whole));
+            sources.set(index, new Source(spec, fields, marked.files(), marked.dialect()));
+            pinned.put(spec, sources.get(index));
         }
-        reaching.forEach((spec, columns) -> pinned.put(
-                spec,
-                Pins.with(
-                        pin(spec),
-                        layout -> CsvSource.withOneSpellingEach(layout, columns, String.join(", ", spec.globs())))));
-        return pipeline.withSources(Lists.map(
-                pipeline.sources(), source -> reaching.containsKey(source.spec()) ? pin(source.spec()) : source));
+        return pipeline.withSources(sources);
     }
 
-    private Pipeline watching(Pipeline pipeline) {
+    /** Pins anew the sources whose values are to be held against the sample's. Returns for each the keys of those columns that meet no others. */
+    private Map<SourceSpec, Set<String>> watch(Pipeline pipeline) {
         if (csv.values().stream().allMatch(source -> source.openColumns().isEmpty())) {
-            return pipeline;
+            return Map.of();
         }
         Map<SourceSpec, Map<String, List<String>>> watched = new HashMap<>();
         record Open(SourceSpec spec, String key, List<String> fractions) {}
@@ -234,6 +240,7 @@ public final class Catalog implements AutoCloseable {
             Open column = Objects.requireNonNull(open.get(reason));
             watched.computeIfAbsent(column.spec(), _ -> new HashMap<>()).put(column.key(), column.fractions());
         });
+        Map<SourceSpec, Set<String>> bySource = new HashMap<>();
         watched.forEach((spec, columns) -> {
             Set<String> onlyGrouped = new HashSet<>(columns.keySet());
             open.forEach((reason, column) -> {
@@ -242,9 +249,9 @@ public final class Catalog implements AutoCloseable {
                 }
             });
             pinned.put(spec, Pins.with(pin(spec), layout -> CsvSource.watching(layout, columns, onlyGrouped)));
+            bySource.put(spec, onlyGrouped);
         });
-        return pipeline.withSources(Lists.map(
-                pipeline.sources(), source -> watched.containsKey(source.spec()) ? pin(source.spec()) : source));
+        return bySource;
     }
 
     synchronized void refuseCopies(Source source, boolean listed, InputFiles files) {

@@ -2,7 +2,6 @@ package reckon.input;
 
 import reckon.columns.RowFilter;
 import reckon.columns.Vector;
-import reckon.plan.night.Spellings;
 
 /** The rows of one split, a window at a time. A column is decoded only at the rows that are asked for. */
 public interface FileRows extends AutoCloseable {
@@ -28,11 +27,6 @@ public interface FileRows extends AutoCloseable {
     /** The rows that are in no window, since their bounds show that none of them is wanted. */
     default long skippedRows() {
         return 0;
-    }
-
-    /** Of the values that were read so far. */
-    default Spellings spellings() {
-        return Spellings.NONE;
     }
 
     @Override

@@ -15,7 +15,6 @@ import reckon.plan.Column;
 import reckon.plan.Source;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
-import reckon.plan.night.Spellings;
 
 /** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
 final class OpenSplit implements FileRows {
@@ -110,11 +109,6 @@ final class OpenSplit implements FileRows {
     @Override
     public long skippedRows() {
         return stored.skippedRows();
-    }
-
-    @Override
-    public Spellings spellings() {
-        return stored.spellings().in(pin.file().path());
     }
 
     private Vector evaluate(String sql, Column column) {

@@ -17,7 +17,6 @@ import reckon.plan.SourceSpec.Format;
 import reckon.plan.Split;
 import reckon.plan.night.FileRead;
 import reckon.plan.night.Scanned;
-import reckon.plan.night.Spellings;
 
 /** Reads a task's splits in their order, and gives the rows that pass every filter. */
 public final class Scanner implements BatchStream {
@@ -30,7 +29,6 @@ public final class Scanner implements BatchStream {
     private final Workspace workspace = Workspace.acquire();
 
     private final List<FileRead> reads = new ArrayList<>();
-    private Spellings spellings = Spellings.NONE;
     private boolean closed;
     private @Nullable OpenSplit current;
 
@@ -89,12 +87,7 @@ public final class Scanner implements BatchStream {
     public Scanned scanned(int index) {
         // A scan under a limit stops in the middle of a split.
         Stream<FileRead> unfinished = Stream.ofNullable(current).map(OpenSplit::hashed);
-        return new Scanned(index, Stream.concat(reads.stream(), unfinished).toList(), spellings());
-    }
-
-    /** Of what it has read so far. */
-    public Spellings spellings() {
-        return current == null ? spellings : Spellings.of(List.of(spellings, current.spellings()), Spellings.MOST);
+        return new Scanned(index, Stream.concat(reads.stream(), unfinished).toList());
     }
 
     @Override
@@ -142,7 +135,6 @@ public final class Scanner implements BatchStream {
             split.hashShareOf(splits.split());
         }
         reads.add(split.hashed());
-        spellings = spellings();
     }
 
     private int windowRows() {
@@ -154,7 +146,6 @@ public final class Scanner implements BatchStream {
         try (splits) {
             if (current != null) {
                 reads.add(current.hashed());
-                spellings = spellings();
             }
             current = null;
             if (!closed) {

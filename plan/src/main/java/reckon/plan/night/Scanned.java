@@ -3,4 +3,4 @@ package reckon.plan.night;
 import java.util.List;
 
 /** What one scan of one task learned of a source of input. */
-public record Scanned(int source, List<FileRead> reads, Spellings spellings) {}
+public record Scanned(int source, List<FileRead> reads) {}

@@ -12,13 +12,11 @@ import reckon.plan.AggregateCall;
 import reckon.plan.Assignment;
 import reckon.plan.Column;
 import reckon.plan.Expr;
-import reckon.plan.Lists;
 import reckon.plan.Pipeline;
 import reckon.plan.Pipeline.Role;
 import reckon.plan.Pipeline.Step;
 import reckon.plan.Rel;
 import reckon.plan.Type;
-import reckon.plan.WindowCall;
 import reckon.planner.rewrite.NumberTrail.Tagged;
 
 /**
@@ -85,10 +83,10 @@ final class CheckGaps {
         }
         steps.add(check.withBody(complaints(rows)));
         site.note(
-                        "gaps",
-                        true,
-                        "Rows that are numbered on line " + line
-                                + " may be lost before an output, so the run checks that none is");
+                "gaps",
+                true,
+                "Rows that are numbered on line " + line
+                        + " may be lost before an output, so the run checks that none is");
         return context.withSteps(pipeline, steps);
     }
 
@@ -102,7 +100,9 @@ final class CheckGaps {
                         .forEach(place -> collected.add(new Rel.Project(
                                 output, List.of(new Assignment(textColumn("sightings"), path.sightingsIn(place))))));
             } else {
-                path.places().forEach(place -> byColumn.computeIfAbsent(place.column(), _ -> new ArrayList<>()).add(path));
+                path.places()
+                        .forEach(place -> byColumn.computeIfAbsent(place.column(), _ -> new ArrayList<>())
+                                .add(path));
             }
         }
         byColumn.forEach((column, own) -> add(

@@ -48,7 +48,12 @@ record NumberPath(Column tag, List<Place> places, boolean collected, boolean com
 
     /** Of a path that is not collected. */
     Verdict verdictOn(Place place, UnaryOperator<Expr> once) {
-        return Verdict.on(tag.ref(), place.column().ref(), place.shadow().ref(), place.column().id(), once);
+        return Verdict.on(
+                tag.ref(),
+                place.column().ref(),
+                place.shadow().ref(),
+                place.column().id(),
+                once);
     }
 
     Expr sightingsIn(Place place) {

@@ -154,7 +154,11 @@ final class NumberTags {
     private static Expr sql(String text, Type type, Map<String, Expr> byName) {
         return new Expr.Template(
                 List.of(NAMED_HOLE.split(text, -1)),
-                NAMED_HOLE.matcher(text).results().map(hole -> Objects.requireNonNull(byName.get(hole.group(1)))).toList(),
+                NAMED_HOLE
+                        .matcher(text)
+                        .results()
+                        .map(hole -> Objects.requireNonNull(byName.get(hole.group(1))))
+                        .toList(),
                 type);
     }
 

@@ -85,6 +85,7 @@ public final class Rewriter {
 
     private void reduceCost() {
         run(Rule.PRUNE_COLUMNS, PruneColumns::apply);
+        run(CheckSpellings::apply);
         run(Rule.RANK_BEFORE_JOIN, RankBeforeJoin::apply);
         run(Rule.ORDER_JOINS, SinkSemiJoins::apply);
         run(OrderJoins::apply);

@@ -30,7 +30,8 @@ final class Sightings {
         doubt = site.share(doubt(), "doubt");
     }
 
-    static Sightings inColumn(Rel output, Column column, List<NumberPath> paths, Context.Site site, ColumnFactory columns) {
+    static Sightings inColumn(
+            Rel output, Column column, List<NumberPath> paths, Context.Site site, ColumnFactory columns) {
         List<Rel> parts = Lists.map(paths, path -> {
             List<Assignment> given = new ArrayList<>();
             Verdict verdict = path.verdictOn(path.placeOf(column.ref()).orElseThrow(), value -> {
@@ -101,7 +102,9 @@ final class Sightings {
         Rel byDigits = new Rel.Aggregate(
                 new Rel.Filter(each, new Expr.Not(new Expr.IsNull(value.ref()))),
                 List.of(value, digits),
-                List.of(AggregateCall.of(first, "min", tagOf(each).ref()), AggregateCall.of(last, "max", tagOf(each).ref())));
+                List.of(
+                        AggregateCall.of(first, "min", tagOf(each).ref()),
+                        AggregateCall.of(last, "max", tagOf(each).ref())));
         Column clear = columns.create("clear", Type.BOOLEAN);
         Expr showOneNumber = Expr.and(List.of(
                 differ(digits.ref(), NumberTags.text("")),

@@ -13,7 +13,7 @@ import reckon.plan.Type;
  * @param neverNull whether an empty field is an empty text, as force_not_null asks
  * @param watched if its values are to be held against the sample's, the fractions among those; see {@link Unsampled}
  * @param onlyGrouped whether watched values are matched only with each other, so that scans see every spelling that counts
- * @param speltOnceIn the paths of its source, if no number may have two spellings there
+ * @param inWholeStatement whether a statement that runs whole reads it, so that any number may be a code
  */
 public record CsvColumn(
         String name,
@@ -23,7 +23,7 @@ public record CsvColumn(
         Spelling spelling,
         @Nullable List<String> watched,
         @Nullable Boolean onlyGrouped,
-        @Nullable String speltOnceIn) {
+        @Nullable Boolean inWholeStatement) {
     CsvColumn(String name, @Nullable Type type, boolean declared, boolean neverNull, Spelling spelling) {
         this(name, type, declared, neverNull, spelling, null, null, null);
     }
@@ -36,7 +36,7 @@ public record CsvColumn(
         return !declared && type != null && (type.isExact() || type.isFloatingPoint());
     }
 
-    CsvColumn speltOnceIn(String paths) {
-        return new CsvColumn(name, type, declared, neverNull, spelling, watched, onlyGrouped, paths);
+    CsvColumn forWholeStatement() {
+        return new CsvColumn(name, type, declared, neverNull, spelling, watched, onlyGrouped, true);
     }
 }

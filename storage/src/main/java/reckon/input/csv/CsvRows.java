@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import reckon.columns.Queries;
 import reckon.columns.Vector;
 import reckon.input.FileRows;
@@ -21,8 +20,8 @@ import reckon.input.StoredColumn;
 import reckon.input.csv.CsvDialect.Rejects;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
+import reckon.plan.Spellings;
 import reckon.plan.Type;
-import reckon.plan.night.Spellings;
 
 /** The good rows of a range of a CSV file. A bad one fails the scan with its line, or is left out as a reject. */
 final class CsvRows implements FileRows {
@@ -40,7 +39,8 @@ final class CsvRows implements FileRows {
     private final SortedMap<Integer, ColumnReader> checked = new TreeMap<>();
 
     private final Map<Integer, Unsampled> watched = new TreeMap<>();
-    private final Map<Integer, NumberSpellings> speltOnce = new TreeMap<>();
+    /** By their places among the wanted columns. */
+    private final Map<Integer, NumberSpellings> spellings = new TreeMap<>();
 
     /** Those that were read, or checked, in this window. */
     private final BitSet converted = new BitSet();
@@ -56,6 +56,7 @@ final class CsvRows implements FileRows {
 
     /** @param rejected is told of each reject once */
     CsvRows(
+            String path,
             CsvFile file,
             ByteRange range,
             CsvDialect dialect,
@@ -75,16 +76,20 @@ final class CsvRows implements FileRows {
         subtotals = new Subtotals(file, dialect, records);
         windowsWithRows = range.start() == 0 ? 0 : 1;
         List<CsvColumn> columns = dialect.columns();
-        wanted.forEach(column -> readers.add(
-                new ColumnReader(records, columns.get(column.position()), column.position(), column.type(), queries)));
+        for (StoredColumn each : wanted) {
+            CsvColumn column = columns.get(each.position());
+            if (Spellings.columnOf(each.name())
+                    .filter(column.name()::equalsIgnoreCase)
+                    .isPresent()) {
+                spellings.put(readers.size(), new NumberSpellings(records, column, each.position(), path));
+            }
+            readers.add(new ColumnReader(records, column, each.position(), each.type(), queries));
+        }
         for (int position = 0; position < columns.size(); position++) {
             CsvColumn column = columns.get(position);
             Type type = column.type();
             if (column.watched() != null) {
                 watched.put(position, new Unsampled(column, position, column.watched()));
-            }
-            if (column.speltOnceIn() != null) {
-                speltOnce.put(position, new NumberSpellings(column, position, column.speltOnceIn()));
             }
             // A line of totals has its label in the first column.
             if (type != null
@@ -177,9 +182,12 @@ final class CsvRows implements FileRows {
 
     @Override
     public Vector read(int column, int[] rows, int count) {
+        NumberSpellings spelt = spellings.get(column);
+        if (spelt != null) {
+            return spelt.read(rows, count);
+        }
         int position = wanted.get(column).position();
         converted.set(position);
-        Optional.ofNullable(speltOnce.get(position)).ifPresent(numbers -> numbers.note(records, rows, count));
         Optional.ofNullable(watched.get(position))
                 .flatMap(values -> values.among(records, rows, count))
                 .ifPresent(this::fail);
@@ -206,16 +214,6 @@ final class CsvRows implements FileRows {
         if (endsFile) {
             ends.seeLast(rows, count, kept);
         }
-    }
-
-    @Override
-    public Spellings spellings() {
-        return Spellings.of(
-                Stream.concat(
-                                watched.values().stream().map(Unsampled::spellings),
-                                speltOnce.values().stream().map(NumberSpellings::spellings))
-                        .toList(),
-                Spellings.MOST);
     }
 
     private void convertRest(int[] rows, int count, ColumnReader.Misfits misfits) {

@@ -229,20 +229,26 @@ public final class CsvSource {
                                 column.spelling(),
                                 watched.get(Layout.keyOf(column.name())),
                                 onlyGrouped.contains(Layout.keyOf(column.name())),
-                                column.speltOnceIn()))));
+                                column.inWholeStatement()))));
     }
 
-    /** Has scans note the spellings in those of the columns that were detected as numbers. */
-    public static Layout withOneSpellingEach(Layout settled, Set<String> keys, String paths) {
+    /** The keys of the columns that were detected as numbers. */
+    public static List<String> detectedNumbers(Layout settled) {
+        return Objects.requireNonNull(settled.csv()).columns().stream()
+                .filter(CsvColumn::isDetectedNumber)
+                .map(column -> Layout.keyOf(column.name()))
+                .toList();
+    }
+
+    /** @param keys of the columns that a statement which runs whole reads */
+    public static Layout forWholeStatement(Layout settled, Set<String> keys) {
         CsvDialect dialect = Objects.requireNonNull(settled.csv());
         return new Layout(
                 settled.fields(),
                 settled.options(),
                 dialect.with(Lists.map(
                         dialect.columns(),
-                        column -> column.isDetectedNumber() && keys.contains(Layout.keyOf(column.name()))
-                                ? column.speltOnceIn(paths)
-                                : column)));
+                        column -> keys.contains(Layout.keyOf(column.name())) ? column.forWholeStatement() : column)));
     }
 
     /** The layout by which a scan of the same file gives its rejects, as {@link #REJECT_FIELDS}. */

@@ -1,52 +1,64 @@
 package reckon.input.csv;
 
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import reckon.plan.night.ColumnSpellings;
-import reckon.plan.night.Spellings;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Notes how the rows that a scan reads write the numbers of one column. */
+import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Vector;
+import reckon.plan.Spellings;
+
+/** Reads the field of {@link Spellings} for one column. */
 final class NumberSpellings {
-    private static final int MOST_HELD = 16 * Spellings.MOST;
-
+    private final Records records;
     private final CsvColumn column;
     private final int position;
-    private final Set<String> texts = new HashSet<>();
-    private ColumnSpellings soFar;
+    private final String file;
+    /** By their hashes. To tell of a text again does no harm, but takes time. */
+    private final @Nullable String[] told = new String[1 << 14];
 
-    NumberSpellings(CsvColumn column, int position, String paths) {
+    NumberSpellings(Records records, CsvColumn column, int position, String file) {
+        this.records = records;
         this.column = column;
         this.position = position;
-        soFar = new ColumnSpellings(paths, column.name(), new TreeMap<>(), true);
+        this.file = file;
     }
 
-    void note(Records records, int[] rows, int count) {
+    Vector read(int[] rows, int count) {
+        ByteArrayOutputStream data = new ByteArrayOutputStream();
+        int[] offsets = new int[count + 1];
+        boolean[] nulls = new boolean[count];
         for (int i = 0; i < count; i++) {
-            Field field = records.field(rows[i], position, false);
-            if (field != null && texts.add(field.toString()) && texts.size() > MOST_HELD) {
-                settle();
-            }
+            Optional.ofNullable(records.field(rows[i], position, false))
+                    .map(field -> field.toString().strip())
+                    .filter(this::isNew)
+                    .flatMap(this::spellingOf)
+                    .ifPresent(spelling -> data.writeBytes(spelling.getBytes(UTF_8)));
+            offsets[i + 1] = data.size();
+            nulls[i] = offsets[i + 1] == offsets[i];
         }
+        return new Vector.Bytes(data.toByteArray(), offsets, nulls);
     }
 
-    Spellings spellings() {
-        settle();
-        return new Spellings(new TreeMap<>(), new TreeMap<>(), true, List.of(soFar));
+    private boolean isNew(String text) {
+        int slot = text.hashCode() & (told.length - 1);
+        boolean isNew = !text.equals(told[slot]);
+        told[slot] = text;
+        return isNew;
     }
 
-    /** A number with an exponent is no code, or detection would have made its column text. */
-    private void settle() {
-        SortedMap<String, String> met = new TreeMap<>(soFar.files());
-        texts.stream()
-                .filter(text -> text.indexOf('e') < 0 && text.indexOf('E') < 0)
-                .map(text -> text.strip()
-                        .replace(column.spelling().thousands(), "")
-                        .replace(column.spelling().point(), '.'))
-                .forEach(text -> met.put(text, ""));
-        texts.clear();
-        soFar = new ColumnSpellings(soFar.paths(), soFar.column(), met, soFar.all()).bounded();
+    private Optional<String> spellingOf(String text) {
+        String plain = text.replace(column.spelling().thousands(), "")
+                .replace(column.spelling().point(), '.');
+        if (!Boolean.TRUE.equals(column.inWholeStatement()) && !Unsampled.mayBeCode(plain)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(
+                    Spellings.of(new BigDecimal(plain).stripTrailingZeros().toString(), plain, file));
+        } catch (NumberFormatException noNumber) {
+            return Optional.empty();
+        }
     }
 }

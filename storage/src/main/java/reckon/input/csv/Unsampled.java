@@ -4,13 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import reckon.input.text.TypeDetection;
 import reckon.plan.Type;
-import reckon.plan.night.Spellings;
 import reckon.sql.Sql;
 
 /**
@@ -35,9 +32,6 @@ public final class Unsampled {
     private final Map<String, String> spellings = new HashMap<>();
 
     private final int leastDecimals;
-    private final SortedMap<String, String> usual = new TreeMap<>();
-    private final SortedMap<String, String> odd = new TreeMap<>();
-    private boolean whole = true;
 
     /** @param fractions those of the sample */
     Unsampled(CsvColumn column, int position, List<String> fractions) {
@@ -70,15 +64,15 @@ public final class Unsampled {
         return Optional.empty();
     }
 
-    Spellings spellings() {
-        return new Spellings(usual, odd, whole, List.of());
+    static boolean mayBeCode(String number) {
+        return FRACTION.test(number) && !NO_CODE.test(number) && TypeDetection.significantPart(number, '.') != null;
     }
 
-    /** Whether the sample, or a value that no scan sees, may spell it otherwise. If not, its spelling is noted, since another scan may meet another. */
+    /** Whether the sample, or a value that no scan sees, may spell it otherwise. {@link NumberSpellings} is for the values that scans do see. */
     private boolean isRespelt(String text) {
         String number = text.replace(column.spelling().point(), '.');
         String significant = TypeDetection.significantPart(number, '.');
-        if (significant == null || !FRACTION.test(number) || NO_CODE.test(number)) {
+        if (significant == null || !mayBeCode(number)) {
             return false;
         }
         String sampled = spellings.get(significant);
@@ -86,15 +80,6 @@ public final class Unsampled {
             return true;
         }
         boolean isUsual = sampled != null || decimalsOf(number) == Math.max(leastDecimals, decimalsOf(significant));
-        if (!isUsual && !Boolean.TRUE.equals(column.onlyGrouped())) {
-            return true;
-        }
-        SortedMap<String, String> met = isUsual ? usual : odd;
-        if (met.size() < Spellings.MOST) {
-            met.computeIfAbsent(number, _ -> BadRecord.shown(text) + " in the column " + Sql.identifier(column.name()));
-        } else {
-            whole = whole && met.containsKey(number);
-        }
-        return false;
+        return !isUsual && !Boolean.TRUE.equals(column.onlyGrouped());
     }
 }
