@@ -67,6 +67,14 @@ def delete_equal(name: str, path: str) -> list[str]:
     return []
 
 
+def add_with_default(name: str, column: str, kind: str, default: str) -> list[str]:
+    iceberg = spark._jvm.org.apache.iceberg
+    change = iceberg.spark.Spark3Util.loadIcebergTable(spark._jsparkSession, name).updateSchema()
+    value = iceberg.expressions.Expressions.lit(default)
+    change.addColumn(column, iceberg.types.Types.fromPrimitiveString(kind), value).commit()
+    return []
+
+
 def appended(table: str, since: str) -> list[str]:
     return shown(spark.read.option("start-snapshot-id", since).table(table).toArrow().to_pylist())
 

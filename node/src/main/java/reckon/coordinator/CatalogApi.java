@@ -33,6 +33,7 @@ record CatalogApi(Address address, Services services, Supplier<Leadership> leade
     private static final String RELAYED = "relayed";
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final int MISDIRECTED = 421;
     private static final int UNAVAILABLE = 503;
 
     private record Creation(@Nullable String pattern) {}
@@ -89,7 +90,10 @@ record CatalogApi(Address address, Services services, Supplier<Leadership> leade
                 } catch (ReckonException e) {
                     return Optional.of(unavailable(e.getMessage()));
                 } catch (NotLeaderException e) {
-                    if (request.query().containsKey(RELAYED) || System.nanoTime() - giveUp > 0) {
+                    if (request.query().containsKey(RELAYED)) {
+                        return Optional.of(new Route.Answer(MISDIRECTED, Map.of()));
+                    }
+                    if (System.nanoTime() - giveUp > 0) {
                         return Optional.of(unavailable("No leader could be reached: " + e.getMessage()));
                     }
                     Optional<Route.Answer> answer =
@@ -113,7 +117,9 @@ record CatalogApi(Address address, Services services, Supplier<Leadership> leade
                 answer.cancel(true);
             }
         }
-        return answer.isCompletedExceptionally() ? Optional.empty() : Optional.of(answer.join());
+        return answer.isCompletedExceptionally()
+                ? Optional.empty()
+                : Optional.of(answer.join()).filter(given -> given.status() != MISDIRECTED);
     }
 
     private static String targetOf(String path, Request request) {

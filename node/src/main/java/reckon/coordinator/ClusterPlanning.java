@@ -102,7 +102,8 @@ final class ClusterPlanning {
             catalog.remember(disputes);
             InputFiles input =
                     new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
-            return Planning.with(request, now, catalog, input, published, cluster, laps, work);
+            Instant time = EarlierInput.timeOf(majority, request.key()).orElse(now);
+            return Planning.with(request, time, catalog, input, published, cluster, laps, work);
         } finally {
             turns.release();
         }

@@ -93,6 +93,13 @@ abstract class PinnedSnapshotCases {
     }
 
     @Test
+    void aRepeatChoosesTheSameFilesThoughTheClockHasMoved() {
+        spark("shifts", "CREATE TABLE @ PARTITIONED BY (id) AS SELECT * FROM range(20)");
+        String sql = "CREATE TABLE t AS FROM iceberg_scan('db/shifts') WHERE id = epoch_ms(now()) % 20";
+        assertThat(ids("shift", sql)).hasSize(1).isEqualTo(ids("shift", sql));
+    }
+
+    @Test
     void aCatalogSaysWhichVersionIsCurrent() throws IOException {
         spark("managed", "CREATE TABLE @ (id INT); INSERT INTO @ VALUES (1); INSERT INTO @ VALUES (2)");
         Path metadata = LAKE.tables().resolve("db/managed/metadata");

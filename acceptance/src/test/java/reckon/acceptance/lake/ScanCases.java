@@ -108,6 +108,7 @@ abstract class ScanCases {
                 ALTER TABLE @ ALTER COLUMN keyed.value.v TYPE BIGINT;
                 ALTER TABLE @ ALTER COLUMN f TYPE DOUBLE;
                 UPDATE @ SET d = 0.5 WHERE id = 3""".formatted(MERGE_ON_READ));
+        LAKE.readers.call("add_with_default", "lake.db.nested", "since", "timestamptz", "2027-01-04T01:02:03+02:00");
         assertAsInSpark(LAKE.folder, LAKE.tables(), "nested", "SELECT * FROM @");
     }
 

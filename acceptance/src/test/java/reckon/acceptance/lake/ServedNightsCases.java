@@ -71,7 +71,7 @@ abstract class ServedNightsCases {
 
     private void assertBothRead(String catalog, String namespace, String table, List<String> rows) {
         assertThat(rows).isNotEmpty();
-        assertThat(readers.spark("FROM %s.`%s`.%s".formatted(catalog, namespace, table)))
+        assertThat(readers.spark("FROM %s.`%s`.`%s`".formatted(catalog, namespace, table)))
                 .isEqualTo(rows);
         assertThat(readers.pyiceberg(catalog, namespace + "." + table, "true")).isEqualTo(rows);
     }
@@ -105,7 +105,10 @@ abstract class ServedNightsCases {
 
     @Test
     void aReaderCanChangeNothing() {
-        LAKE.folder.publish("kept", "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE none AS FROM t WHERE n > 1");
+        LAKE.folder.publish(
+                "kept",
+                "CREATE TABLE t AS SELECT 1 AS n; CREATE TABLE none AS FROM t WHERE n > 1;"
+                        + " CREATE TABLE \"a b-ü\" AS FROM t; CREATE UNIQUE INDEX kept_numbers ON t (n)");
         LAKE.folder.call("namespace", "create", "kept", "kept").expect(0);
         for (String write : List.of(
                 "INSERT INTO folder.kept.t VALUES (2, 'kept')",
@@ -118,6 +121,10 @@ abstract class ServedNightsCases {
                     .containsAnyOf("/dev/null", "does not support endpoint", "GC is disabled");
         }
         assertBothRead("folder", "kept", "t", List.of("{\"n\": 1, \"run_key\": \"kept\"}"));
+        assertThat(readers.spark("SHOW TABLES IN folder.kept"))
+                .as("without the claims")
+                .hasSize(3);
+        assertBothRead("folder", "kept", "a b-ü", readers.spark("FROM folder.kept.t"));
         assertThat(readers.spark("SELECT n FROM folder.kept.none")).isEmpty();
         assertThat(readers.pyiceberg("folder", "kept.none", "n > 0")).isEmpty();
 

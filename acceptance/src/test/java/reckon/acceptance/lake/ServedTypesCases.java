@@ -126,6 +126,8 @@ abstract class ServedTypesCases {
                 served
                         + tables("c", Lists.map(CHANGES, Change::first))
                         + tables("r", Lists.map(REFUSED, Refused::first)));
+        // Without a look in between, the two could share a snapshot.
+        LAKE.readers.call("pinned", "folder", "types");
         LAKE.folder.publish(
                 "types-2",
                 tables("c", Lists.map(CHANGES, Change::second)) + tables("r", Lists.map(REFUSED, Refused::second)));
