@@ -65,6 +65,7 @@ class UpgradeTest {
             seriesGoOn(cluster);
             oldAndNewSumsAreReadTogether(cluster);
             anOldNightIsReplaced(cluster);
+            theCatalogServesOldRunsUnlessTheirTypesHaveChanged(cluster);
 
             cluster.close();
             cluster.start();
@@ -164,6 +165,12 @@ class UpgradeTest {
     private static void oldAndNewSumsAreReadTogether(RunningCluster cluster) {
         assertThat(table(totals(cluster, "totals-1").expect(0).json(), "totals"))
                 .containsExactly("9,54000");
+    }
+
+    private static void theCatalogServesOldRunsUnlessTheirTypesHaveChanged(RunningCluster cluster) {
+        JsonNode all = cluster.call("namespace", "create", "all", "*").expect(0).json();
+        assertThat(all.path("tables")).extracting(JsonNode::asString).contains("report");
+        assertThat(all.path("refused").path("invoices").asString()).contains("total", "DOUBLE", "DECIMAL(38,0)");
     }
 
     private void anOldNightIsReplaced(RunningCluster cluster) throws IOException {

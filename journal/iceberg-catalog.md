@@ -1,0 +1,60 @@
+# The Iceberg catalog: where its snapshots are kept
+
+## The problem
+
+Analysts read the warehouse with a glob, which also counts replaced nights: 62 million of revenue for a true 42 million
+in one trial. A prototype showed that Spark and pyiceberg read our files through a read-only REST catalog. What it left
+open was the order of snapshots. Readers must never get an older one after a newer, across failovers and `recover`, and no
+night may wait for the catalog.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Record namespaces, schemas and field ids in the ledger, with the log index as snapshot id | One order for free | `recover` rebuilds the ledger from the warehouse and its indexes start again, so ids would go backwards. Everything would need a second copy in the warehouse. Schema checks would move into the commit. |
+| Derive everything at each request | Nothing stored | A run's record has neither the place of its commit nor that of its retirement, so there is a present but no history: no pins, no tags. Field ids would shift when the first night is retired. |
+| **A numbered, write-once history in the warehouse** | No change of the ledger. It outlasts `recover` with the same ids. | One listing a request |
+
+Only the third was built. Its whole argument is an order of reads: a writer reads the last version, *then* the ledger
+through a majority, then creates the next number. So a later version shows a later moment, whoever wrote it. A request does
+the same two reads, and writes the snapshot itself if they differ. That removed two hooks that were planned. `retire` needs
+none, since it is in the ledger before it deletes and every request reads the ledger. The commit needs none either.
+
+Old versions are deleted, which reopens their numbers to a leader that wakes late. Its write succeeds, and a sweep by what it
+believes would delete live manifests. So the latest version is always found by listing, never remembered from a write.
+
+A snapshot's id is its time in milliseconds, or the id before plus one. A counter would make a pin of a dropped and
+recreated namespace resolve to other rows.
+
+## What the readers taught us
+
+- **Spark's incremental read can be made to fail.** It silently skips `overwrite` snapshots, but insists that its start is
+  an ancestor. A snapshot that removes a run therefore has no parent.
+- **A refused insert writes its files first,** under the table's `location`. That is now below `/dev/null`.
+- **Followers relay and do not redirect.** A reader is configured with one address, and HTTP clients drop the token at a
+  redirect to another host. The redirect was not tried.
+- **Filters are bound to the current schema,** also for an earlier snapshot. A table lists only the snapshots whose types
+  widen to the current ones. The others are reached through a pinned namespace, whose current schema is theirs.
+- pyiceberg fails loudly if a filter's literal has more digits than an older night's decimal. We left that.
+- We expected Spark to skip row groups with NaN under `v > 5`. With both of our writers it does not.
+
+Iceberg's library writes the manifests, schemas and name mapping. Its writer of manifest lists is not public, and its
+builder of table metadata chooses ids and times itself, so those two are filled in from the library's schemas.
+
+## Measured
+
+2,500 real runs of seven one-row tables, published into a folder with the namespace in place. 32 shared cores at a load
+of about 110, so these are upper bounds.
+
+| | Seconds |
+|---|---|
+| pyiceberg's `load_table`, first with its imports, then five more | 0.65, then 0.11 to 0.15 |
+| The same through a follower | 0.09 to 0.11 |
+| The same, asked at the moment that the leader is killed | 1.9, without an error |
+| Reading one night by `run_key` | 0.06 |
+| Planning a scan of all nights in pyiceberg | 5.8 |
+| `namespace create` over all 2,500, `namespace drop` | 9.7, 4.1 |
+
+The metadata took 203 MB in 18,207 files, of which the lists of 100 snapshots are 63 MB. Keeping every snapshot would grow
+with the square of the nights, to about 800 MB. The full scan opens one manifest a night. Merging old manifests would mend
+that, at the price of rewriting one at each replacement; it was not built.
