@@ -1,5 +1,6 @@
 package reckon.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import reckon.protocol.Grid;
 import reckon.protocol.PeerMessage.Errand;
@@ -15,9 +16,14 @@ import reckon.protocol.Topology;
  * and then one over each row, so that the block goes only between neighbours, and enters each row once.
  */
 final class Broadcasts {
+    private record Early(Block block, Errand errand) {}
+
     private final RunContext run;
     private final Inbox inbox;
     private final Outbox outbox;
+
+    /** Their senders have heard of a new worker a moment before this one. */
+    private final List<Early> early = new ArrayList<>();
 
     Broadcasts(RunContext run, Inbox inbox, Outbox outbox) {
         this.run = run;
@@ -44,7 +50,11 @@ final class Broadcasts {
         inbox.offer(block);
         Slot slot = inbox.slot(block.edge, block.partition);
         int mark = 2 * block.producer + (errand.purpose() == Purpose.COLUMN ? 1 : 0);
-        int workers = Math.min(errand.workers(), run.shape().roster().size());
+        int workers = errand.workers();
+        if (workers > run.shape().roster().size()) {
+            early.add(new Early(block.retain(), errand));
+            return;
+        }
         if (run.place() < 0 || run.place() >= workers || slot.relayed.get(mark)) {
             return;
         }
@@ -61,6 +71,20 @@ final class Broadcasts {
         } else {
             continueTree(grid.row(cell.row()), cell.column(), block, errand);
         }
+    }
+
+    void reshaped() {
+        List<Early> held = List.copyOf(early);
+        early.clear();
+        for (Early each : held) {
+            relay(each.block(), each.errand());
+            each.block().release();
+        }
+    }
+
+    void close() {
+        early.forEach(each -> each.block().release());
+        early.clear();
     }
 
     private void beginTree(List<Peer> members, Block block, Errand errand) {

@@ -41,9 +41,9 @@ final class Pushes {
             EdgeShape edge = run.edge(id);
             if (edge.collected()) {
                 output.blocks(id).forEach(this::toCollector);
-            } else if (run.shape().goesToHomes(edge)) {
+            } else if (edge.goesToHomes()) {
                 toHomes(id, List.of(output), (_, _) -> true, byRelay);
-            } else if (!edge.choice() && run.shape().reachesEveryone(edge)) {
+            } else if (!edge.choice() && edge.wide()) {
                 output.blocks(id).forEach(broadcasts::begin);
             }
         }
@@ -89,7 +89,7 @@ final class Pushes {
     /** The tasks of a stage that has opened pull what they lack. */
     private void toHomesAgain(int id, List<Output> held, BiPredicate<Integer, Integer> isWanted) {
         EdgeShape edge = run.edge(id);
-        if (run.shape().goesToHomes(edge)
+        if (edge.goesToHomes()
                 && edge.consumers().stream()
                         .anyMatch(stage -> run.shape().phases().get(stage) == Phase.CLOSED)) {
             toHomes(id, held, isWanted, routes.relaysAll());

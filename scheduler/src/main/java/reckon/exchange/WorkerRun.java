@@ -120,6 +120,7 @@ final class WorkerRun {
         routes.avoid(gone);
         handovers.avoid(gone);
         transit.reshaped();
+        broadcasts.reshaped();
         pushes.follow(before);
         eachNeed(need -> need.avoid(gone));
         replication.tick();
@@ -325,6 +326,7 @@ final class WorkerRun {
         folding.clear();
         collector.close();
         transit.close();
+        broadcasts.close();
         routes.close();
         outbox.close();
         outputs.close();

@@ -66,7 +66,7 @@ final class Rehoming {
     private Stream<EdgeShape> pushedInputs(int stage) {
         return shape.stages().get(stage).inputs().stream()
                 .map(shape.edges()::get)
-                .filter(shape::goesToHomes);
+                .filter(EdgeShape::goesToHomes);
     }
 
     private Phase phase(int stage) {

@@ -74,6 +74,7 @@ public record RunShape(
     /**
      * @param choice its producer's attempts can differ, so blocks move only when the leader names the attempt
      * @param collected it is a broadcast of many small blocks, which one worker collects and sends on together
+     * @param wide it is a broadcast with so many readers that it is pushed to the whole roster
      */
     public record EdgeShape(
             int producer,
@@ -82,7 +83,24 @@ public record RunShape(
             Spread spread,
             Edge.Mode mode,
             boolean choice,
-            boolean collected) {
+            boolean collected,
+            boolean wide) {
+        public EdgeShape(
+                int producer,
+                List<Integer> consumers,
+                int partitions,
+                Spread spread,
+                Edge.Mode mode,
+                boolean choice,
+                boolean collected) {
+            this(producer, consumers, partitions, spread, mode, choice, collected, collected);
+        }
+
+        /** Whether producers push it to the homes of its readers. */
+        public boolean goesToHomes() {
+            return spread != Spread.FORWARD && !choice && !consumers.isEmpty() && !wide;
+        }
+
         public int partitionOf(int consumerTask) {
             return spread == Spread.BROADCAST ? 0 : consumerTask;
         }
@@ -159,7 +177,8 @@ public record RunShape(
                 && !choice
                 && Math.min(workers, Math.min(producers, readers)) > RelayTree.FAN_OUT
                 && edge.bytes() <= Math.min(MOST_COLLECTED_BYTES, (long) producers * MOST_COLLECTED_BLOCK_BYTES);
-        return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice, collected);
+        boolean wide = collected || (spread == Spread.BROADCAST && 2 * readers >= workers);
+        return new EdgeShape(edge.producer(), consumers, edge.partitions(), spread, mode, choice, collected, wide);
     }
 
     /** For each stage, the first stage of those that must share homes because they share partitions. */
@@ -225,27 +244,11 @@ public record RunShape(
                 .orElse(roster.get(first));
     }
 
-    /** Whether producers push an edge to the homes of its readers. */
-    public boolean goesToHomes(EdgeShape edge) {
-        return edge.spread() != Spread.FORWARD
-                && !edge.choice()
-                && !edge.consumers().isEmpty()
-                && !reachesEveryone(edge);
-    }
-
     /** The place of a worker in the roster, or -1. */
     public int placeOf(String address) {
         return IntStream.range(0, roster.size())
                 .filter(place -> roster.get(place).address().equals(address))
                 .findFirst()
                 .orElse(-1);
-    }
-
-    /** Whether a broadcast has so many readers that it is pushed to the whole roster. */
-    public boolean reachesEveryone(EdgeShape edge) {
-        int readers = edge.consumers().stream()
-                .mapToInt(stage -> stages.get(stage).tasks())
-                .sum();
-        return edge.collected() || (edge.spread() == Spread.BROADCAST && 2 * readers >= roster.size());
     }
 }

@@ -102,7 +102,7 @@ final class InputSources {
         if (edge.choice() || (task.result != null && !edge.forgets())) {
             return new Order.Input(edgeId, 0, null);
         }
-        if (run.shape.reachesEveryone(edge)) {
+        if (edge.wide()) {
             return broadcastFor(edgeId, member);
         }
         String home = run.homeOf(task);
@@ -115,7 +115,12 @@ final class InputSources {
         } else if (!isHome && isPushed && !isGathered(edgeId)) {
             source = inboxOf(home);
         }
-        return new Order.Input(edgeId, isPushed && (isHome || source != null) ? pushPatienceMillis(edgeId) : 0, source);
+        return new Order.Input(
+                edgeId,
+                isPushed && (isHome || (source != null && source.address().equals(home)))
+                        ? pushPatienceMillis(edgeId)
+                        : 0,
+                source);
     }
 
     /** A worker that came too late for the tree pulls from an earlier reader, or all such would ask the producers at once. */
@@ -123,7 +128,7 @@ final class InputSources {
         Readers earlier = readers.computeIfAbsent(edge, _ -> new Readers());
         earlier.add(member);
         Member parent = null;
-        if (!run.roster.isPushedSince(member.address, run.producerOf(edge).firstOutputShape)) {
+        if (!run.roster.isPushedSince(member.address, run.producerOf(edge).begunShape)) {
             parent = earlier.above(member, run::isUsable);
             if (parent == null) {
                 return new Order.Input(edge, 0, null);

@@ -126,6 +126,6 @@ final class Progress {
     }
 
     private long heldBytes(int edge) {
-        return run.edgeBytes[edge] * (run.shape.reachesEveryone(run.edge(edge)) ? run.members.aliveCount() : 1);
+        return run.edgeBytes[edge] * (run.edge(edge).wide() ? run.members.aliveCount() : 1);
     }
 }

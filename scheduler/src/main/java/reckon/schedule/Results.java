@@ -66,9 +66,8 @@ final class Results {
 
     private void count(Task task, Result result) {
         task.result = result;
-        if (task.stage.finished++ == 0) {
-            task.stage.firstOutputShape = run.shape.id();
-        }
+        task.stage.begin(run.shape.id());
+        task.stage.finished++;
         task.stage.inputRows += result.report().inputRows();
         result.report().sent().forEach(sent -> run.edgeBytes[sent.edge()] += sent.bytes());
     }

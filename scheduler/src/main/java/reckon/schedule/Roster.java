@@ -1,5 +1,6 @@
 package reckon.schedule;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,7 +64,7 @@ final class Roster {
                 peers,
                 List.copyOf(run.avoided),
                 Lists.map(run.stages, StageState::phase),
-                RunShape.edgesOf(run.request.plan(), roster.size()),
+                edgesFor(roster.size()),
                 topology.resolve(roster));
         run.shape = run.shape.after(change);
         run.members.broadcast(change);
@@ -71,6 +72,17 @@ final class Roster {
         avoided = Set.copyOf(run.avoided);
         notePushed();
         return hasGained;
+    }
+
+    /** A broadcast that has begun to go to everyone goes on so, or its readers could not tell what is on its way. */
+    private List<RunShape.EdgeShape> edgesFor(int workers) {
+        List<RunShape.EdgeShape> edges = new ArrayList<>(RunShape.edgesOf(run.request.plan(), workers));
+        for (int id = 0; id < edges.size(); id++) {
+            if (!edges.get(id).wide() && run.producerOf(id).begun) {
+                edges.set(id, run.edge(id));
+            }
+        }
+        return edges;
     }
 
     private void notePushed() {

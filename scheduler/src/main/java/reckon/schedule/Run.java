@@ -137,7 +137,7 @@ final class Run {
     /** Makes a new attempt live, or one that was given up for lost. */
     void open(Attempt attempt) {
         attempts.put(attempt.id, attempt);
-        attempt.task.stage.begun = true;
+        attempt.task.stage.begin(shape.id());
         attempt.state = attempt.startedMillis < 0 ? State.WAITING : State.RUNNING;
         attempt.endedMillis = -1;
         attempt.note = "";

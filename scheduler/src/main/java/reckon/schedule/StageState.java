@@ -32,8 +32,8 @@ final class StageState {
     /** The id of the run's shape when it opened. Later homes are not sent its input. */
     long openedShape;
 
-    /** The same when its first task finished. Later workers are not sent all of its broadcasts. */
-    long firstOutputShape;
+    /** The same when it had its first attempt. Later workers are not sent all of its broadcasts. */
+    long begunShape;
 
     /** A task has lost its output, and perhaps before all of it was pushed. */
     boolean hasLostOutput;
@@ -67,8 +67,13 @@ final class StageState {
         this.wanted = stage.tasks();
     }
 
+    void begin(long shapeId) {
+        begunShape = begun ? begunShape : shapeId;
+        begun = true;
+    }
+
     Phase phase() {
-        return !open ? Phase.CLOSED : begun || finished > 0 ? Phase.BEGUN : Phase.OPEN;
+        return !open ? Phase.CLOSED : begun ? Phase.BEGUN : Phase.OPEN;
     }
 
     boolean isComplete() {

@@ -2,9 +2,11 @@ package reckon.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import reckon.plan.Edge.Mode;
 import reckon.plan.StagePlan;
 import reckon.protocol.Message;
+import reckon.protocol.Order;
 import reckon.protocol.Report;
 import reckon.protocol.Topology;
 
@@ -78,6 +81,39 @@ class GrowingRosterTest {
         Scenario night = begunOn(WORKERS / 2, topology, plan.build());
         assertThat(night.seconds()).isLessThan(calmSeconds(topology, night.plan) + 1);
         assertThat(questions).isZero();
+    }
+
+    /** After so many have stalled, a reader waits over two seconds for a push before it asks the leader. */
+    @ParameterizedTest
+    @EnumSource(names = {"FLAT", "GRID"})
+    void norForAnyOtherPushOfARandomPlan(Topology topology) {
+        assertThat(LongStream.range(0, 150).parallel().filter(seed -> waitsInVain(seed, topology)))
+                .isEmpty();
+    }
+
+    static boolean waitsInVain(long seed, Topology topology) {
+        var random = new RandomNight(seed, topology, false);
+        var night = new Scenario(random.simulation, random.plan());
+        Simulation simulation = night.simulation;
+        simulation.machines.forEach(machine -> machine.in.bytesPerSecond = 1e10);
+        simulation.machines.forEach(machine -> machine.out.bytesPerSecond = 1e10);
+        simulation.workers().stream()
+                .skip(1 + seed % 3)
+                .forEach(worker -> night.faults.pause(worker, simulation.random.nextDouble(7, 9)));
+        simulation.events.runUntil(() -> false, 7);
+        Map<Long, Double> assigned = new HashMap<>();
+        List<Report> late = new ArrayList<>();
+        simulation.network.tap = (_, _, packet) -> {
+            if (packet.message() instanceof Message.FromLeader down && down.order() instanceof Order.Assign assign) {
+                assigned.put(assign.attempt(), simulation.events.seconds());
+            } else if (packet.message() instanceof Message.FromWorker up
+                    && up.report() instanceof Report.Missing missing
+                    && simulation.events.seconds() - assigned.get(missing.attempt()) > 0.5) {
+                late.add(missing);
+            }
+            return List.of(packet);
+        };
+        return !night.run().run.isPublished() || !late.isEmpty();
     }
 
     @Test

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import reckon.plan.Edge;
 
-/** Nights on which many machines fail or come at once, on the outline of the main job with three copies of its input. */
+/** Nights on which many machines fail or come at once, on the outline of the main job . Input has three copies, or is shared if a third leaves for good. */
 enum Outage {
     NONE,
     /** Every process ends as lines are written. Four seconds later they start, and one worker is quicker than the rest. */
@@ -23,7 +23,9 @@ enum Outage {
     private static final int LINES = 6;
 
     Scenario on(int machines, long seed) {
-        var plan = PlanBuilder.settlement(machines, 1, Edge.Mode.KEEP, 3).build();
+        var plan = PlanBuilder.settlement(
+                        machines, 1, Edge.Mode.KEEP, this == THIRD_KILLED || this == THIRD_DRAINED ? 0 : 3)
+                .build();
         var model = ClusterModel.of(machines, 1, 1).withProcessors(1, Overheads.measured(machines / 4));
         var night = new Scenario(model, plan, seed);
         Faults faults = night.faults;

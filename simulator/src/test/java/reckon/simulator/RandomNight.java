@@ -141,7 +141,7 @@ final class RandomNight {
                         .toList() + " " + waits;
     }
 
-    private StagePlan plan() {
+    StagePlan plan() {
         var plan = new PlanBuilder();
         int machines = simulation.model.machines();
         int widest = Math.min(60, 4 * simulation.model.workers());
