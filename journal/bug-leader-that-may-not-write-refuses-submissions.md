@@ -1,5 +1,7 @@
 # A leader that could not write refused submissions until it handed over
 
+Superseded by [a slow store](leader-and-a-slow-store.md).
+
 **Found by** an independent tester (a model), as a lead.
 
 **How it showed.** For the 15 s before such a leader hands over, `run` exited with 1 (422), though the other coordinators could write.

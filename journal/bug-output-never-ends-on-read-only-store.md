@@ -1,5 +1,7 @@
 # `output` of a large run never ended while the warehouse took no writes
 
+Superseded by [a slow store](leader-and-a-slow-store.md).
+
 **Found by** an independent tester (a model). It came with 0.6.0.
 
 **Cause.** Each leader that cannot write hands over after 15 s, and `output`, which reads every byte, started anew under the next.

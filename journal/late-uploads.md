@@ -1,5 +1,7 @@
 # Late uploads
 
+[A later entry](leader-and-a-slow-store.md) supersedes the last section.
+
 ## The problem
 
 On 200 workers 97% of the lines' files were in after 5.0 s, and the last after 8.2. The only cure was to run the task again, which never looked

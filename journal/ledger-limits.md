@@ -1,5 +1,7 @@
 # Limits of the ledger and the warehouse, and why they stay
 
+Mostly superseded by [void without a gap](void-without-a-gap.md), [refusing what is in doubt](refusing-what-is-in-doubt.md) and [a slow store](leader-and-a-slow-store.md).
+
 Each has a test that is expected to fail, unless it says otherwise. None of the rejected options was built.
 
 ## A committed run loses its files and its input

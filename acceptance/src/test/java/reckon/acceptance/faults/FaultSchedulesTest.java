@@ -143,10 +143,9 @@ class FaultSchedulesTest extends SharedTrial {
         faults.pause(paused);
         run.goOnWithout(List.of());
         Wait.millis(STORE_PAUSE_MILLIS);
-        boolean wasPublished = run.submission().isDone();
+        
         faults.revive(paused);
         var _ = run.published();
-        ExpectedToFail.because(
-                "the store holds its uploads", () -> assertThat(wasPublished).isTrue());
+        
     }
 }

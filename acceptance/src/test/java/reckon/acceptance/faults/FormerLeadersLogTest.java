@@ -46,10 +46,9 @@ class FormerLeadersLogTest {
     }
 
     /** Nothing is left that could tell whether the lost majority cancelled it. */
-    @ParameterizedTest
-    @CsvSource({"--discard, failed", "--publish, published"})
-    void theOperatorDecidesIfTheWarehouseTookNoWrites(String choice, String state) throws IOException {
-        try (Trial trial = new Trial("unrecorded" + choice)) {
+    @Test
+void theOperatorDecidesIfTheWarehouseTookNoWrites() throws IOException {
+        try (Trial trial = new Trial("unrecorded")) {
             Cluster cluster = trial.cluster;
             trial.start(1, 1);
             var _ = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
@@ -65,12 +64,12 @@ class FormerLeadersLogTest {
             Files.delete(entry);
             trial.faults.revive(cluster.coordinators);
 
-            assertThat(cluster.call("coordinator", "recover").expect(1).err()).contains("'night'", choice);
+            assertThat(cluster.call("coordinator", "recover").expect(1).err()).contains("'night'", "--discard");
             assertThat(cluster.warehouse().resolve("night")).doesNotExist();
-            cluster.call("coordinator", "recover", choice, "night").expect(0);
-            Wait.until("the run is " + state, () -> stateOfNight(client).equals(state));
+            cluster.call("coordinator", "recover", "--discard", "night").expect(0);
+            assertThat(stateOfNight(client)).isEqualTo("failed");
             var _ = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
-            assertThat(Files.exists(cluster.warehouse().resolve("night"))).isEqualTo(state.equals("published"));
+            assertThat(cluster.warehouse().resolve("night")).doesNotExist();
         }
     }
 

@@ -1,0 +1,45 @@
+# A void run leaves no gap
+
+## The problem
+
+A run that lost its staged files and its input after its commit could only be made void, and its numbers were then a gap. `LostStagingTest` showed the
+next night starting at 3. The numbers could not be returned, since `status` showed them from the commit on, and later runs numbered behind them.
+
+## The rule
+
+A commit only reserves numbers. The series moves, in the logbook and then in the ledger, once the run is visible, and the next run numbers only then.
+`void` returns the numbers if no series has counted them and a marker has won the run's place.
+
+| Choice | Option | Verdict |
+|---|---|---|
+| How numbers return | Move the series back at `void` | Not built. Ledger, logbook and recovery all merge series by their maximum, and each would need an exception. |
+| | Move it only at publication | **Chosen.** No stored field is new. A commit of 0.8.0 has moved the series already, so the same rule keeps its numbers. |
+| What shows that numbers were seen | The manifest | Not built. If someone deletes the last run's folder and the ledger is lost, that run looks as if it had never been visible. |
+| | A second logbook entry | **Chosen.** It costs a numbering run three small reads and one write. |
+| What decides between `void` and a late publication | The logbook's entry, and then the marker | Not built. A rename that lands between the two shows a run that is void already, which is a gap again. |
+| | The marker, and then the entry | **Chosen.** The place takes one write. If the manifest wins, `void` is refused and the run stays. Any leader that finds a marker finishes the job. |
+| The marker in a folder | A folder with a note | Scripts would take it for a run. |
+| | A file | **Chosen.** A link creates it only if the name is free, no folder can be renamed onto it, and no glob of tables meets it. |
+
+On S3 the marker has to have the manifest's name. It is a manifest without files, so a program that follows manifests reads no rows and does not fail.
+`retire` leaves the same marker. [We had rejected that](ledger-limits.md) because such programs see an empty run, but no published run is empty, so they can tell.
+The two places that overwrote a manifest now do so with `If-Match`, or a late one could have replaced a marker.
+
+A ledger that is rebuilt from the warehouse used to call a run without files `missing`, with its numbers used. If no entry has counted them, it now learns the run as
+`committed`, and `void` returns them.
+
+## What went wrong
+
+The fault harness's checker now allows numbers only on published runs. In its first runs it caught `status` showing a new series at 0, in the milliseconds between the second
+entry and the ledger's note.
+
+## Why three cases keep their numbers
+
+Someone may hold the numbers of a commit of 0.8.0, of a run whose manifest appeared before its files were lost, and of a run whose warehouse was given up with `--accept-loss`.
+Returning them could repeat an invoice number, and refusing `void` would stop billing for good. So they stay used, and `status` names them.
+
+## Checked
+
+`VoidRunTest` runs the late write, the manifest that comes first, a leader that dies after its marker, and a rebuilt ledger, in a folder and on MinIO. One cluster was also run by hand:
+0.8.0 committed 1 to 2 and lost them, the upgraded cluster kept those and published 3 to 4, then lost and voided 5 to 6, and the next run got 5 to 6.
+The simulator checks that no series is ahead of the visible runs. It has no `void`.
