@@ -166,25 +166,25 @@ class CustodyTest {
     }
 
     @Test
-void commitThatTheLogbookLacksIsPublishedAfterAForcedRecoveryOnlyIfConfirmed() throws Exception {
-try (Keeper keeper = founding("ledger")) {
-keeper.bill("monday");
-keeper.commit("night");
-keeper.majority.require(new Command.Identify("forced"));
-}
-try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse);
-Publisher publisher = new Publisher(keeper.services, keeper.term)) {
-publisher.start();
-assertThatThrownBy(() -> keeper.recover(false)).hasMessageContainingAll("'night'", "--publish");
-assertThat(warehouse.resolve("night")).doesNotExist();
-publisher.recover(new Recovery.Choices(false, List.of("night"), null));
-Keeper.await(() -> keeper.run("night").state() == Run.State.PUBLISHED);
-assertThat(keeper.majority.read(LedgerView::series)).isEqualTo(Map.of("INV", 4L));
-}
-}
+    void commitThatTheLogbookLacksIsPublishedAfterAForcedRecoveryOnlyIfConfirmed() throws Exception {
+        try (Keeper keeper = founding("ledger")) {
+            keeper.bill("monday");
+            keeper.commit("night");
+            keeper.majority.require(new Command.Identify("forced"));
+        }
+        try (Keeper keeper = Keeper.resuming(root.resolve("ledger"), warehouse);
+                Publisher publisher = new Publisher(keeper.services, keeper.term)) {
+            publisher.start();
+            assertThatThrownBy(() -> keeper.recover(false)).hasMessageContainingAll("'night'", "--publish");
+            assertThat(warehouse.resolve("night")).doesNotExist();
+            publisher.recover(new Recovery.Choices(false, List.of("night"), null));
+            Keeper.await(() -> keeper.run("night").state() == Run.State.PUBLISHED);
+            assertThat(keeper.majority.read(LedgerView::series)).isEqualTo(Map.of("INV", 4L));
+        }
+    }
 
-@Test
-void clientOfAReadThatHangsIsSentToTheNextLeader() throws Exception {
+    @Test
+    void clientOfAReadThatHangsIsSentToTheNextLeader() throws Exception {
         CompletableFuture<String> mount = new CompletableFuture<>();
         try (Keeper keeper = founding("ledger");
                 Publisher publisher = new Publisher(keeper.services, keeper.term)) {

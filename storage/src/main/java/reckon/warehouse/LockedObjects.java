@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.apache.commons.io.function.Uncheck;
@@ -42,7 +42,16 @@ final class LockedObjects {
     }
 
     boolean exists(S3Address object) {
-        return orByListing(object, () -> store.head(object).isPresent(), listed -> Optional.of(listed.isPresent()));
+        return orIfLate(
+                () -> store.head(object).isPresent(),
+                answer -> answer.accept(listed(object).isPresent()));
+    }
+
+    /** For a name that is yet to be written. A gateway that dies as it reads one leaves it locked for a minute or two. */
+    boolean isFree(S3Address object) {
+        return orIfLate(
+                () -> listed(object).isEmpty(),
+                answer -> answer.accept(store.head(object).isEmpty()));
     }
 
     <T> Optional<T> parse(S3Address object, S3Store.Parser<T> parser) {
@@ -50,12 +59,13 @@ final class LockedObjects {
         if (bytes == null) {
             return store.parse(object, parser);
         }
-        return orByListing(
-                object,
-                () -> store.parse(object, parser),
-                listed -> listed.filter(
-                                found -> found.version().replace("\"", "").equals(DigestUtils.md5Hex(bytes)))
-                        .map(_ -> Optional.of(Uncheck.apply(parser::parse, new ByteArrayInputStream(bytes)))));
+        return orIfLate(() -> store.parse(object, parser), answer -> {
+            if (listed(object)
+                    .filter(found -> found.version().replace("\"", "").equals(DigestUtils.md5Hex(bytes)))
+                    .isPresent()) {
+                answer.accept(Optional.of(Uncheck.apply(parser::parse, new ByteArrayInputStream(bytes))));
+            }
+        });
     }
 
     /** For an object that is read again and again. */
@@ -69,9 +79,14 @@ final class LockedObjects {
         });
     }
 
-    /** @param conclusion is empty if the listing does not settle it */
-    private <T> T orByListing(
-            S3Address object, Supplier<T> request, Function<Optional<S3Store.Listed>, Optional<T>> conclusion) {
+    private Optional<S3Store.Listed> listed(S3Address object) {
+        return store.list(object.bucket(), object.key()).stream()
+                .filter(found -> found.address().equals(object))
+                .findFirst();
+    }
+
+    /** @param detour gives the answer if it can */
+    private static <T> T orIfLate(Supplier<T> request, Consumer<Consumer<T>> detour) {
         CompletableFuture<T> answer = new CompletableFuture<>();
         Thread direct = Thread.startVirtualThread(() -> {
             try {
@@ -80,14 +95,10 @@ final class LockedObjects {
                 answer.completeExceptionally(e);
             }
         });
-        Thread listing = Thread.startVirtualThread(() -> {
+        Thread second = Thread.startVirtualThread(() -> {
             try {
                 Thread.sleep(PATIENCE);
-                conclusion
-                        .apply(store.list(object.bucket(), object.key()).stream()
-                                .filter(found -> found.address().equals(object))
-                                .findFirst())
-                        .ifPresent(answer::complete);
+                detour.accept(answer::complete);
             } catch (InterruptedException | RuntimeException e) {
                 // The request itself gives the answer.
             }
@@ -98,7 +109,7 @@ final class LockedObjects {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         } finally {
             direct.interrupt();
-            listing.interrupt();
+            second.interrupt();
         }
     }
 

@@ -181,7 +181,7 @@ public final class Logbook {
         List<BooleanSupplier> looks = List.of(
                 () -> identity().equals(Optional.of(mark.warehouseId())),
                 () -> holds(entry),
-                () -> !records.exists(nameOf(mark.warehouseId(), mark.entry() + 1)));
+                () -> records.isFree(nameOf(mark.warehouseId(), mark.entry() + 1)));
         return !Requests.forEach(looks, BooleanSupplier::getAsBoolean).contains(false);
     }
 

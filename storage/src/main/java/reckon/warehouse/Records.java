@@ -23,6 +23,11 @@ public interface Records {
 
     boolean exists(String name);
 
+    /** For a name that is about to be written. */
+    default boolean isFree(String name) {
+        return !exists(name);
+    }
+
     /** The parser need not read to the end. */
     <T> Optional<T> parse(String name, S3Store.Parser<T> parser);
 

@@ -13,6 +13,11 @@ record S3Records(S3Store store, LockedObjects objects, S3Address folder) impleme
     }
 
     @Override
+    public boolean isFree(String name) {
+        return objects.isFree(folder.resolve(name));
+    }
+
+    @Override
     public boolean exists(String name) {
         return objects.exists(folder.resolve(name));
     }

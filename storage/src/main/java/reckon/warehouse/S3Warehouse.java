@@ -46,7 +46,9 @@ final class S3Warehouse implements Warehouse {
 
     @Override
     public void checkPlaceOf(String key) {
-        readAny(layout.manifest(key), false).ifPresent(manifest -> manifest.checkHasKey(key, locationOf(key)));
+        if (!objects.isFree(layout.manifest(key))) {
+            readAny(layout.manifest(key), false).ifPresent(manifest -> manifest.checkHasKey(key, locationOf(key)));
+        }
     }
 
     @Override
@@ -56,7 +58,7 @@ final class S3Warehouse implements Warehouse {
         S3Address address = layout.manifest(receipt.key());
         Manifest own = new Manifest(receipt, layout.here(publication.files()));
         // Looking first also guards a store that ignores the condition on the write.
-        if (readAny(address, false).isPresent() || !objects.create(address, own.bytes())) {
+        if (!objects.isFree(address) || !objects.create(address, own.bytes())) {
             Manifest found = readAny(address, true)
                     .orElseThrow(() -> new ReckonException(
                             ReckonException.Kind.TRANSIENT, address + " exists, but cannot be read"));

@@ -28,6 +28,10 @@ class LockedObjectsTest {
                     Warehouse.open(address, new S3Store(s3.settings(S3Settings.DEFAULT_TIMEOUT, door.endpoint()))));
             Logbook.Entry first = logbook.takeOver(logbook.read(null), null, "own", new TreeMap<>())
                     .orElseThrow();
+            assertThat(logbook.endsAt(first)).isTrue();
+            assertThat(door.requestLines)
+                    .as("a look that takes no lock")
+                    .anyMatch(line -> line.matches("GET .*prefix=.*0000000002.*"));
             locked.set(true);
             Logbook.Entry second = logbook.append(first, new TreeMap<>(), null).orElseThrow();
             assertThat(logbook.endsAt(second)).isTrue();

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.acceptance.known.ExpectedToFail;
 
 /** The settlement job under each fault schedule, on three machines of two workers and a store of four machines. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -143,9 +142,8 @@ class FaultSchedulesTest extends SharedTrial {
         faults.pause(paused);
         run.goOnWithout(List.of());
         Wait.millis(STORE_PAUSE_MILLIS);
-        
+
         faults.revive(paused);
         var _ = run.published();
-        
     }
 }

@@ -14,8 +14,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import reckon.client.Client;
 
 /** Two copies of one coordinator's folder stand for a leader that is cut off as it commits, and for its successor. */
@@ -47,7 +45,7 @@ class FormerLeadersLogTest {
 
     /** Nothing is left that could tell whether the lost majority cancelled it. */
     @Test
-void theOperatorDecidesIfTheWarehouseTookNoWrites() throws IOException {
+    void theOperatorDecidesIfTheWarehouseTookNoWrites() throws IOException {
         try (Trial trial = new Trial("unrecorded")) {
             Cluster cluster = trial.cluster;
             trial.start(1, 1);

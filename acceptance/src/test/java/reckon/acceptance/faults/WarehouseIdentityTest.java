@@ -113,8 +113,9 @@ class WarehouseIdentityTest {
                 return verdict.isDone();
             });
             assertThat(verdict.join()).contains("does not see the cluster's warehouse");
-            cluster.call("index", "forget", "billed_items", "--run", "tuesday", "--run", "wednesday").expect(0);
-assertThat(cluster.bill("thursday", "INV")).isEqualTo(7);
+            cluster.call("index", "forget", "billed_items", "--run", "tuesday", "--run", "wednesday")
+                    .expect(0);
+            assertThat(cluster.bill("thursday", "INV")).isEqualTo(7);
             assertThat(cluster.awaitEnd("tuesday").path("state").asString()).isEqualTo("missing");
         }
     }
