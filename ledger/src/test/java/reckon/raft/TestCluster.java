@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -217,8 +218,15 @@ final class TestCluster implements AutoCloseable {
         PathUtils.deleteDirectory(folder(id));
     }
 
+    /** The member may be running, and rename a file meanwhile. */
     void backUp(String id) throws IOException {
-        PathUtils.copyDirectory(folder(id), root.resolve("backup-" + id));
+        Path backup = root.resolve("backup-" + id);
+        try {
+            PathUtils.copyDirectory(folder(id), backup);
+        } catch (NoSuchFileException renamed) {
+            PathUtils.deleteDirectory(backup);
+            backUp(id);
+        }
     }
 
     void rollBack(String id) throws IOException {
