@@ -58,3 +58,6 @@ of about 110, so these are upper bounds.
 The metadata took 203 MB in 18,207 files, of which the lists of 100 snapshots are 63 MB. Keeping every snapshot would grow
 with the square of the nights, to about 800 MB. The full scan opens one manifest a night. Merging old manifests would mend
 that, at the price of rewriting one at each replacement; it was not built.
+
+The settlement job with and without a namespace, in random order, medians of 15 runs each: 1.66 s against 1.60 s on 20 million
+events, and 2.49 s against 2.69 s on 70 million. The ranges overlap almost wholly, so this shows no cost, but cannot resolve 2%.

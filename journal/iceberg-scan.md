@@ -1,0 +1,59 @@
+# Reading Iceberg tables
+
+## The problem
+
+Events lie in a lake, and a table's folder also holds removed and uncommitted rows, so Reckon refused it. A reader must
+take the files from one snapshot, keep that snapshot for as long as the key lives, and not open years of files for one day.
+
+## A table is a source of Parquet files
+
+The leader has Iceberg's library choose the files and their deletes, and pins them like any others. Workers know nothing
+of manifests. Each file's layout is renamed at admission to the names that its field ids have now, so the scan still
+matches by name. A dropped field gets a name that no column can have, since a later column may reuse its old one.
+
+**The snapshot is recorded by pinning its metadata file,** as a file without pieces. The alternative was a new field in the
+run's profile, the receipt and the plan. As a pinned file it is in the digest and the input record for free. One lookup, of
+what the key's run has pinned, then serves a run that is planned again, a repeated key and the reference.
+
+**Workers read the deletes.** Resolving them on the leader would put every deleted position into the plan, which goes
+through the ledger and to every worker. The price is that a delete file of a whole partition is read once for each split.
+
+## Skipping files
+
+Filters reach their scans only in the rewriter, which runs after the input is pinned.
+
+| Option | Why not |
+|---|---|
+| Give workers each file's bounds | Admission would still read every footer, and the plan would hold every file. |
+| Take the `WHERE` next to the call | It misses filters that come through views, as the settlement job writes them. |
+| **Bind on the schema alone, move the filters, then pin** | Chosen. It runs the first half of the rewriter twice. |
+
+Only the last was built. It always uses the default rules and no statistics, or a repeat with `--plan naive` would pin other
+files and be refused. We overlooked that `now()` is folded into such filters too: a repeat on the next day would have chosen other
+files. A repeat of a committed run is therefore planned for that run's time. The reference skips no file, so it checks this.
+
+For a table of a catalog, the highest number in its folder may be a commit that failed. We refuse to guess, and ask for the
+catalog, a hint file or the metadata file.
+
+## Measured
+
+The settlement job on two workers of two slots, from a table and from the very same files through `read_parquet`. 15 runs
+each in random order after one to warm up, on a shared machine at a load of 50 or more. Medians, with the range.
+
+| Events | Input | Seconds | CPU seconds |
+|---|---|---|---|
+| 20 million, in 37 files that Spark wrote | Plain | 1.60 (1.37 to 2.25) | 5.16 |
+| | Table | 1.78 (1.30 to 2.42) | 5.03 |
+| | Table, with 1% of the rows in deletion vectors | 1.77 (1.48 to 2.45) | 5.37 |
+| 70 million, in the generator's 900 files, imported | Plain | 2.69 (2.24 to 3.39) | 8.31 |
+| | Table | 2.82 (2.39 to 3.51) | 8.43 |
+
+That is 1.11 and 1.05 times. An earlier series of 8 on the small night, in fixed order at a load of 90 to 150, gave 1.30.
+On the small night the plans are equal, and the difference is about 0.1 s of admission: a table's sample cannot be taken beside the
+binding, since its files are not chosen yet. Sampling all files on speculation would win that back only for tables that
+no filter narrows, so we left it.
+
+## Not built
+
+Equality deletes are refused by name. Applying them is an anti-join by sequence number, which belongs in the plan and not in
+the scan, since Flink's delete files can be as large as the data.
