@@ -1,5 +1,7 @@
 # Sound workers sit out when one machine has lost some links (partly open)
 
+Superseded by [blame from the whole graph](cut-links.md), which also ends the open cause.
+
 - **Found by** a developer (a model), in the simulator. It costs time, and never a run.
 - **First cause, fixed.** An attempt names all of its silent sources at once. The first complaint moved it, and the leader dropped the others, since the attempt had ended. A reader that missed eleven machines so seemed to miss one. In the next stage that sound source was excluded, and its output made again.
 - **Fix.** `LinkJudge.remember` keeps those complaints as evidence for the reader's next. They cause no verdict of their own, or two mute machines would get their readers excluded.

@@ -1,5 +1,7 @@
 # A task that hung on one machine held its run for ever
 
+A task that uses no processor time is now [reported by its worker](waiting.md#tasks-that-hang).
+
 - **Found by** a developer (a model), in the simulator, while looking at tasks that hang everywhere.
 - **How it showed.** All tasks of one machine stopped making progress, as behind a hung mount, while its heartbeats went on. In 13 of 36 kinds of cluster and plan some nights never ended, though a sound machine was idle.
 - **Cause.** A task got one copy, on the first idle worker. That could be on the same machine. And a worker that was known to be slow got no copy, even if it was the only one left.

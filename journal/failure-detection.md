@@ -1,5 +1,7 @@
 # Failure detection and copies
 
+Nobody sits out after a lost race any more; see [cut links](cut-links.md).
+
 ## The problem
 
 On a run of 5 s, a paused worker may add at most 3 s plus 30%. A time-out that is safe against a busy machine, such as

@@ -1,5 +1,7 @@
 # Push to homes, pull what is missing
 
+The roster now [grows, and homes follow it](growing-roster.md), which replaces the stand-ins.
+
 ## The problem
 
 A one-core machine moves about 75 MB/s each way (carried over from the earlier library measurements), so a worker's
