@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import reckon.input.Catalog;
 import reckon.input.LocalSite;
@@ -79,7 +80,11 @@ public final class InProcess implements AutoCloseable {
 
         /** By the steps that end in such an operator. */
         public long rowsSentBy(Class<? extends Rel> operator) {
-            List<Stage.Sink> sinks = steps().filter(step -> operator.isInstance(step.body()))
+            return rowsSentBy(operator::isInstance);
+        }
+
+        public long rowsSentBy(Predicate<Rel> body) {
+            List<Stage.Sink> sinks = steps().filter(step -> body.test(step.body()))
                     .flatMap(step -> step.sinks().stream())
                     .toList();
             return sent().filter(sent -> sinks.contains(new Stage.Sink.Send(sent.edge())))

@@ -9,6 +9,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
@@ -16,8 +19,11 @@ import reckon.acceptance.planner.InProcess;
 import reckon.planner.PlanOptions;
 
 /** A number counts as published only where the data show it. */
+@Execution(ExecutionMode.CONCURRENT)
+@ResourceLock("ShownNumbersTest")
 class ShownNumbersTest {
     private static final PlanOptions SPREAD = InProcess.OPTIONS.withRowsPerTask(50);
+    private static final int MANY = 200_000;
 
     private static InProcess engine;
 
@@ -25,6 +31,7 @@ class ShownNumbersTest {
     static void writeInput(@TempDir Path folder) {
         engine = new InProcess(folder);
         engine.write("t", 2, "SELECT i, i % 7 AS k, nullif('E' || i % 50, 'E3') AS entity FROM range(120) rows(i)");
+        engine.write("many", 4, "SELECT i, i % 7 AS k FROM range(" + MANY + ") rows(i)");
     }
 
     @AfterAll
@@ -217,6 +224,32 @@ class ShownNumbersTest {
                 SPREAD);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'INV-' || n",
+                "'INV-' || lpad(n::VARCHAR, 8, '0')",
+                "'INV-2027-' || n",
+                "n || '/2027'",
+                "format('Nº {:06d} für {}', n, k)",
+                "2027000000 + n"
+            })
+    void anOrdinaryFormIsCheckedWithoutShufflingItsRows(String form) {
+        assertThat(rowsCompared(form)).isZero();
+    }
+
+    @Test
+    void valuesAreComparedIfTheDigitsBeforeTheNumberVary() {
+        assertThat(rowsCompared("k || lpad(n::VARCHAR, 8, '0')")).isGreaterThanOrEqualTo(MANY);
+    }
+
+    /** A few rows would stay in one task. */
+    private static long rowsCompared(String form) {
+        return engine.check(pipeline(form).replace("'t/", "'many/"), InProcess.OPTIONS.withRowsPerTask(MANY / 4))
+                .rowsSentBy(body ->
+                        body.columns().stream().anyMatch(column -> column.name().equals("value_hash")));
+    }
+
     @Test
     void equalNumbersOfTwoSeriesAreToldApart() {
         String sql = """
@@ -349,6 +382,8 @@ class ShownNumbersTest {
                 "SELECT string_agg(n, '0,') FROM v",
                 "SELECT array_to_string(list(n), '0,') FROM v",
                 "rpad(n::VARCHAR, 6, '0')",
+                "if(n = 1, '1', '') || n",
+                "'Nº für ' || n || '0 €'",
                 "lpad(n::VARCHAR, 6, '1')",
                 "printf('%x', n)",
                 "printf('%d', i + 1, n)",

@@ -98,7 +98,9 @@ final class CheckGaps {
             } else if (path.collected()) {
                 path.places()
                         .forEach(place -> collected.add(new Rel.Project(
-                                output, List.of(new Assignment(textColumn("sightings"), path.sightingsIn(place))))));
+                                output,
+                                List.of(new Assignment(
+                                        textColumn("sightings"), path.sightingsIn(place, value -> value))))));
             } else {
                 path.places()
                         .forEach(place -> byColumn.computeIfAbsent(place.column(), _ -> new ArrayList<>())
@@ -120,12 +122,14 @@ final class CheckGaps {
     }
 
     private Rel complaints(Rel.Read rows) {
-        Rel drawn = read(rows, List.of(numbering.series(), rows.columns().getLast()));
+        Rel drawn = read(rows, List.of(numbering.series(), numbering.result()));
         Column series = drawn.columns().getFirst();
         Column tag = textColumn("number_tag");
         for (Sightings sightings : complete) {
             drawn = sightings.ifInDoubt(drawn);
         }
+        Expr ownTag = NumberTags.of(drawn.columns().getLast(), series);
+        drawn = Rel.Project.extend(drawn, List.of(new Assignment(textColumn("number_tag"), ownTag)));
         Rel shown =
                 shownTags.isEmpty() ? new Rel.Values(List.of(tag), List.of()) : new Rel.Union(shownTags, List.of(tag));
         Rel.JoinKey tags = new Rel.JoinKey(drawn.columns().getLast(), tag, false);

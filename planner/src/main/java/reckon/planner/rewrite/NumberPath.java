@@ -56,7 +56,7 @@ record NumberPath(Column tag, List<Place> places, boolean collected, boolean com
                 once);
     }
 
-    Expr sightingsIn(Place place) {
+    Expr sightingsIn(Place place, UnaryOperator<Expr> once) {
         Expr value = place.column().ref();
         Expr shadow = place.shadow().ref();
         if (collected) {
@@ -66,6 +66,6 @@ record NumberPath(Column tag, List<Place> places, boolean collected, boolean com
         }
         return place.plain()
                 ? NumberTags.plainSighting(tag.ref())
-                : verdictOn(place, UnaryOperator.identity()).sighting();
+                : verdictOn(place, once).sighting();
     }
 }

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import reckon.plan.Column;
 import reckon.plan.Expr;
-import reckon.plan.Rel;
 import reckon.plan.Type;
 
 /**
@@ -25,7 +25,7 @@ final class NumberTags {
 
     static final Expr SEPARATOR = text(",");
 
-    static final Type HASH = Type.of(Type.Kind.UBIGINT);
+    private static final Type HASH = Type.of(Type.Kind.UBIGINT);
 
     private static final String HOLE = "#";
     private static final Pattern NAMED_HOLE = Pattern.compile("#(\\w+)");
@@ -36,11 +36,11 @@ final class NumberTags {
      * fit its type.
      */
     private static final String DIGITS = """
-            CASE WHEN NOT #may_show THEN '' \
-            WHEN replace(#text, #number, #next) = #shadow AND #text <> #shadow \
-            AND ascii(substr(#text, instr(#text, #number) + length(#number), 1)) NOT BETWEEN 48 AND 57 \
-            THEN CASE WHEN ascii(right(replace(split_part(#text, #number, 1), '0', ''), 1)) NOT BETWEEN 48 AND 57 THEN #number \
-            ELSE regexp_extract(right(split_part(#text, #number, 1) || #number, 38), '[1-9][0-9]*$') END \
+            CASE WHEN NOT #may_show OR #text IS NULL OR #text = #shadow THEN '' \
+            WHEN replace(#text, #number, #next) = #shadow \
+            AND ascii(substr(#text, length(#head) + strlen(#number) + 1, 1)) NOT BETWEEN 48 AND 57 \
+            THEN CASE WHEN ascii(replace(#head, '0', '')[-1]) NOT BETWEEN 48 AND 57 THEN #number \
+            ELSE regexp_extract(right(#head || #number, 38), '[1-9][0-9]*$') END \
             ELSE concat(list_min(list_transform(\
             regexp_extract_all(#text, '[0-9]+'), lambda run: CASE WHEN suffix(run, #number) \
             AND coalesce(list_has_any(regexp_extract_all(#shadow, '0*([0-9]+)', 1), list_transform(\
@@ -59,33 +59,33 @@ final class NumberTags {
 
     private static final String ALL_RUNS = "regexp_extract_all(#, '[1-9][0-9]*')";
 
-    /** Each number needs a run of its own. The first two cases spare a long list a search for each. */
+    /** Each number needs a run of its own. All but the last case spare a long list a search for each. */
     private static final String STILL_SIGHTED = """
-            list_transform(list_transform([{'runs': #, 'seen': list_sort(list_distinct(string_split(#, ',')))}], \
+            CASE WHEN list_sort(#runs) = list_sort(list_transform(string_split(#seen, ','), lambda one: split_part(one, ':', 1))) THEN #seen \
+            ELSE list_transform(list_transform([{'runs': #runs, 'seen': list_sort(list_distinct(string_split(#seen, ',')))}], \
             lambda given: struct_insert(given, digits := list_transform(given.seen, lambda one: split_part(one, ':', 1)))), \
             lambda given: list_aggr(CASE WHEN list_sort(given.runs) = list_sort(given.digits) THEN given.seen \
             WHEN list_unique(given.digits) = len(given.digits) AND list_has_all(given.runs, given.digits) THEN given.seen \
             ELSE list_filter(given.seen, lambda one: prefix(one, ':') OR \
             len(list_filter(given.runs, lambda run: prefix(one, run || ':'))) \
-            >= len(list_filter(given.digits, lambda run: prefix(one, run || ':')))) END, 'string_agg', ','))[1]""";
+            >= len(list_filter(given.digits, lambda run: prefix(one, run || ':')))) END, 'string_agg', ','))[1] END""";
 
     private NumberTags() {}
 
-    static Expr of(Rel.Numbering numbering) {
-        Expr series = Expr.call("hex", Type.VARCHAR, numbering.series().ref());
-        return Expr.call("concat", Type.VARCHAR, numbering.result().ref(), text(" "), series);
+    static Expr of(Column number, Column series) {
+        return Expr.call("concat", Type.VARCHAR, number.ref(), text(" "), Expr.call("hex", Type.VARCHAR, series.ref()));
     }
 
     /** Of the plain number, which can look like no other. */
     static Expr plainSighting(Expr tag) {
-        return new Verdict(numberOf(tag), tag, tag).sighting();
+        return new Verdict(numberOf(tag), tag, tag, numberOf(tag)).sighting();
     }
 
-    /** The parts of a sighting. */
-    record Verdict(Expr digits, Expr hash, Expr tag) {
+    /** The parts of a sighting, and the number in its tag. */
+    record Verdict(Expr digits, Expr hash, Expr tag, Expr number) {
         static Verdict in(Expr sighting) {
-            return new Verdict(
-                    part(sighting, ":", 1), Expr.call("hash", HASH, part(sighting, ":", 2)), part(sighting, ":", 3));
+            Expr tag = part(sighting, ":", 3);
+            return new Verdict(part(sighting, ":", 1), part(sighting, ":", 2), tag, numberOf(tag));
         }
 
         /**
@@ -98,17 +98,27 @@ final class NumberTags {
             Expr mayShow = value.type().isExact() || value.type().isFloatingPoint()
                     ? new Expr.Compare(Expr.Comparison.GREATER_OR_EQUAL, value, new Expr.Literal(value.type(), "0"))
                     : Expr.Literal.TRUE;
-            Expr next = sql("CAST(CAST(# AS UBIGINT) + 1::UBIGINT AS VARCHAR)", Type.VARCHAR, numberOf(tag));
+            Expr text = once.apply(asText(value));
+            Expr number = once.apply(numberOf(tag));
             Map<String, Expr> given = Map.of(
-                    "text", once.apply(asText(value)),
+                    "text", text,
                     "shadow", once.apply(asText(shadow)),
-                    "number", once.apply(numberOf(tag)),
-                    "next", once.apply(next),
+                    "number", number,
+                    "next", once.apply(sql("CAST(CAST(# AS UBIGINT) + 1::UBIGINT AS VARCHAR)", Type.VARCHAR, number)),
+                    "head", once.apply(sql("split_part(#, #, 1)", Type.VARCHAR, text, number)),
                     "series", part(tag, " ", 2),
                     "may_show", mayShow);
             String hash = "CASE WHEN #text IS NOT NULL AND #text IS DISTINCT FROM #shadow AND #number IS NOT NULL"
                     + " THEN hash(#text, #series, " + place + ") END";
-            return new Verdict(sql(DIGITS, Type.VARCHAR, given), sql(hash, HASH, given), tag);
+            return new Verdict(sql(DIGITS, Type.VARCHAR, given), sql(hash, HASH, given), tag, number);
+        }
+
+        /** By how much the digits exceed the number, as 2027000017 does 17. NULL if there are none. */
+        Expr excess(UnaryOperator<Expr> once) {
+            return sql(
+                    "CASE WHEN #digits = #number THEN 0 ELSE CAST(nullif(#digits, '') AS HUGEINT) - CAST(#number AS BIGINT) END",
+                    Type.HUGEINT,
+                    Map.of("digits", once.apply(digits), "number", number));
         }
 
         Expr sighting() {
@@ -118,21 +128,14 @@ final class NumberTags {
 
     /** Of the sightings in an aggregate's values, those that hold for its result. */
     static Expr stillSighted(Expr sightings, Expr result) {
-        return sql(STILL_SIGHTED, Type.VARCHAR, sql(ALL_RUNS, Type.listOf(Type.VARCHAR), asText(result)), sightings);
+        Expr runs = sql(ALL_RUNS, Type.listOf(Type.VARCHAR), asText(result));
+        return sql(STILL_SIGHTED, Type.VARCHAR, Map.of("runs", runs, "seen", sightings));
     }
 
     /** Likewise for a value that is computed from the result. */
     static Expr stillSighted(Expr sightings, Expr value, Expr shadow) {
         Expr runs = sql(COUNTING_RUNS, Type.listOf(Type.VARCHAR), asText(value), asText(shadow));
-        return sql(STILL_SIGHTED, Type.VARCHAR, runs, sightings);
-    }
-
-    /** By how much the digits exceed the number, as 2027000017 does 17. NULL if there are none. */
-    static Expr excess(Expr digits, Expr tag) {
-        return sql(
-                "CASE WHEN #digits = #number THEN 0 ELSE CAST(nullif(#digits, '') AS HUGEINT) - CAST(#number AS BIGINT) END",
-                Type.HUGEINT,
-                Map.of("digits", digits, "number", numberOf(tag)));
+        return sql(STILL_SIGHTED, Type.VARCHAR, Map.of("runs", runs, "seen", sightings));
     }
 
     private static Expr numberOf(Expr tag) {

@@ -55,7 +55,7 @@ final class NumberTrail {
         pathsOfSteps.put(step, paths);
     }
 
-    /** @param onNumbering is given the numbered rows, with the tag as the last column, and returns what stands for them */
+    /** @param onNumbering is given the numbered rows, and returns what stands for them */
     Tagged follow(Rel rel, UnaryOperator<Rel> onNumbering) {
         if (rel instanceof Rel.Numbering numbering && numbering.id() == numberingId) {
             return start(numbering, onNumbering);
@@ -91,14 +91,16 @@ final class NumberTrail {
     private Tagged start(Rel.Numbering numbering, UnaryOperator<Rel> onNumbering) {
         Column tag = newTag();
         Column next = columns.create("number_shadow", Type.BIGINT);
-        Rel tagged = onNumbering.apply(
-                Rel.Project.extend(numbering, List.of(new Assignment(tag, NumberTags.of(numbering)))));
         Expr higher = Expr.call(
                 "try",
                 Type.BIGINT,
                 Expr.call("+", Type.BIGINT, numbering.result().ref(), Expr.bigint(1)));
         return new Tagged(
-                Rel.Project.extend(tagged, List.of(new Assignment(next, higher))),
+                Rel.Project.extend(
+                        onNumbering.apply(numbering),
+                        List.of(
+                                new Assignment(tag, NumberTags.of(numbering.result(), numbering.series())),
+                                new Assignment(next, higher))),
                 List.of(new NumberPath(tag, List.of(new Place(numbering.result(), next, true)), false, true)));
     }
 
@@ -155,7 +157,7 @@ final class NumberTrail {
     /** A key stands for one of its group's numbers. A call's values are judged before it, and its result afterwards. */
     private Tagged aggregate(Rel.Aggregate aggregate, List<NumberPath> arriving) {
         Shadows shadows = new Shadows(arriving, columns);
-        List<Assignment> before = new ArrayList<>();
+        Extension before = new Extension(aggregate.input(), columns);
         List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
         List<NumberPath> paths = new ArrayList<>();
         for (NumberPath path : arriving) {
@@ -175,7 +177,7 @@ final class NumberTrail {
                     boolean collects = COLLECTING.contains(call.function());
                     Place result =
                             shadows.place(call.result(), collects, shadow -> calls.add(shadows.of(call, shadow)));
-                    Expr sightings = assign(before, path.sightingsIn(value)).ref();
+                    Expr sightings = before.add(path.sightingsIn(value, before::add));
                     List<Expr> arguments = collects ? List.of(sightings, NumberTags.SEPARATOR) : List.of(sightings);
                     calls.add(new AggregateCall(
                             newTag(), collects ? "string_agg" : "min", arguments, false, call.filter(), List.of()));
@@ -183,8 +185,7 @@ final class NumberTrail {
                 });
             }
         }
-        return new Tagged(
-                new Rel.Aggregate(Rel.Project.extend(aggregate.input(), before), aggregate.keys(), calls), paths);
+        return new Tagged(new Rel.Aggregate(before.rel(), aggregate.keys(), calls), paths);
     }
 
     /** A window's result can show the number of its own row, as {@code max(n) OVER (PARTITION BY invoice)} does. */
