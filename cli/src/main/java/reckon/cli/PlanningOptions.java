@@ -63,7 +63,8 @@ final class PlanningOptions {
     @Option(
             names = "--failure-rate",
             paramLabel = "RATE",
-            description = "The failures in a worker-hour that edges are priced for.")
+            description =
+                    "The failures in a worker-hour that edges are priced for. Default: what the cluster has measured, or 0.001.")
     @Nullable
     Double failureRate;
 

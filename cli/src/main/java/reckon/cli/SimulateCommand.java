@@ -120,6 +120,7 @@ final class SimulateCommand implements Callable<Integer> {
                         / 1000.0;
         return Forecast.of(
                 bound.plan().plan(),
-                new Forecast.Question(model, bound.options().failuresPerWorkerHour(), seconds, nights, seed));
+                new Forecast.Question(
+                        model, bound.options().conditions().failureRate().value(), seconds, nights, seed));
     }
 }

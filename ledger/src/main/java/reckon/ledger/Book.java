@@ -18,6 +18,7 @@ import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
+import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 
 /**
@@ -38,8 +39,10 @@ final class Book implements LedgerView {
             @Nullable WarehouseMark warehouse,
             List<Run> superseded,
             List<TicketRecord> tickets,
-            List<Amendment.Batch> amendments) {
+            List<Amendment.Batch> amendments,
+            Measurements measurements) {
         Stored {
+            measurements = Objects.requireNonNullElse(measurements, Measurements.NONE);
             amendments = Objects.requireNonNullElse(amendments, List.of());
             superseded = Objects.requireNonNullElse(superseded, List.of());
             tickets = Objects.requireNonNullElse(tickets, List.of());
@@ -67,6 +70,7 @@ final class Book implements LedgerView {
     /** Oldest first. */
     private List<Amendment.Batch> amendments = List.of();
 
+    private Measurements measurements = Measurements.NONE;
     private @Nullable WarehouseMark warehouse;
     private long appliedIndex = -1;
     private final List<Change> changes = new ArrayList<>();
@@ -103,6 +107,7 @@ final class Book implements LedgerView {
         refusals.addAll(stored.refusals());
         remakes.putAll(stored.remakes());
         warehouse = stored.warehouse();
+        measurements = stored.measurements();
         amendments = List.copyOf(stored.amendments());
         stored.superseded().forEach(run -> superseded.put(run.id(), run));
         stored.tickets().forEach(ticket -> tickets.put(ticket.ticket(), ticket));
@@ -121,7 +126,8 @@ final class Book implements LedgerView {
                 warehouse,
                 List.copyOf(superseded.values()),
                 List.copyOf(tickets.values()),
-                amendments);
+                amendments,
+                measurements);
     }
 
     /** Begins a decision. */
@@ -193,6 +199,10 @@ final class Book implements LedgerView {
         make(new Change.TurnedAway(refusal));
     }
 
+    void note(Measurements all) {
+        make(new Change.Measured(all));
+    }
+
     void note(TicketRecord ticket) {
         make(new Change.Ticketed(ticket));
     }
@@ -228,6 +238,7 @@ final class Book implements LedgerView {
                         .toList();
                 published = null;
             }
+            case Change.Measured measured -> measurements = measured.measurements();
             case Change.Bound bound -> warehouse = bound.mark();
             case Change.TurnedAway(Refusal refusal) -> {
                 refusals.add(refusal);
@@ -373,6 +384,11 @@ final class Book implements LedgerView {
     @Override
     public List<Amendment.Batch> amendments() {
         return amendments;
+    }
+
+    @Override
+    public Measurements measurements() {
+        return measurements;
     }
 
     @Override

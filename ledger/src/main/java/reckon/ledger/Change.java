@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.Publication;
 import reckon.plan.WarehouseMark;
+import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 
 /**
@@ -43,4 +44,7 @@ sealed interface Change {
     record Advanced(String series, long last) implements Change {}
 
     record Amended(Amendment.Batch batch) implements Change {}
+
+    /** In place of the earlier ones. */
+    record Measured(Measurements measurements) implements Change {}
 }

@@ -10,6 +10,7 @@ import reckon.plan.Receipt;
 import reckon.plan.RunProfile;
 import reckon.plan.TaskReport.OutputFile;
 import reckon.plan.WarehouseMark;
+import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
@@ -199,6 +200,9 @@ public sealed interface Command {
 
     /** Passes over numbers that were given out after the backup from which the cluster was restored. */
     record AdvanceSeries(String name, long last) implements Command {}
+
+    /** Adds what the leader has measured since it last did so. No run waits for it. */
+    record Measure(Measurements news) implements Command {}
 
     /** Once it is applied, a local read sees everything that was committed before it was submitted. */
     record NoOp() implements Command {}

@@ -6,6 +6,7 @@ import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Publication;
 import reckon.plan.Receipt;
+import reckon.plan.cost.Measurements;
 
 /**
  * The rules. Only the leader applies them, to a {@link Draft}, so they can change from one release to the next. It is for
@@ -74,6 +75,7 @@ public final class LedgerState {
             case Command.AdvanceSeries advance -> new SeriesMoves(book).advance(advance.name(), advance.last());
             case Command.CatchUp catchUp -> catchUp(catchUp.receipts());
             case Command.Identify identify -> identify(identify.ledgerId());
+            case Command.Measure measure -> measure(measure.news());
             case Command.NoOp _ -> new Reply.Done();
         };
         turns.startWhatMayRun();
@@ -112,6 +114,11 @@ public final class LedgerState {
     private Reply amend(Command.Amend amend) {
         amend.batches().forEach(book::amend);
         unpublished.advanceTo(amend.mark());
+        return new Reply.Done();
+    }
+
+    private Reply measure(Measurements news) {
+        book.note(book.measurements().then(news));
         return new Reply.Done();
     }
 

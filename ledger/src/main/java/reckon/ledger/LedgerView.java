@@ -8,6 +8,7 @@ import reckon.plan.Publication;
 import reckon.plan.Receipt;
 import reckon.plan.RunFate;
 import reckon.plan.WarehouseMark;
+import reckon.plan.cost.Measurements;
 import reckon.plan.index.Amendment;
 
 /** Reads of the ledger as of the last applied entry. What they return never changes. */
@@ -60,6 +61,9 @@ public interface LedgerView {
 
     /** All that were made to the unique indexes, oldest first. */
     List<Amendment.Batch> amendments();
+
+    /** The speeds and losses that the cluster has seen in its runs. */
+    Measurements measurements();
 
     /** The latest submissions that were turned away, oldest first. */
     List<Refusal> refusals();

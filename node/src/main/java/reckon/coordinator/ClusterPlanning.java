@@ -22,7 +22,9 @@ import reckon.input.InputSite;
 import reckon.input.LocalSite;
 import reckon.input.RemoteSite;
 import reckon.input.SpreadSite;
+import reckon.ledger.LedgerView;
 import reckon.plan.ReckonException;
+import reckon.plan.cost.Conditions;
 import reckon.planner.PlanOptions;
 import reckon.protocol.WorkerInfo;
 import reckon.s3.S3Address;
@@ -103,10 +105,24 @@ final class ClusterPlanning {
             InputFiles input =
                     new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
             Instant time = EarlierInput.timeOf(majority, request.key()).orElse(now);
-            return Planning.with(request, time, catalog, input, published, cluster, laps, work);
+            return Planning.with(
+                    request,
+                    time,
+                    catalog,
+                    input,
+                    published,
+                    cluster,
+                    laps,
+                    planning -> work.apply(measured(planning, now)));
         } finally {
             turns.release();
         }
+    }
+
+    private Planning measured(Planning planning, Instant now) {
+        PlanOptions options = planning.options();
+        Conditions conditions = options.conditions().with(majority.read(LedgerView::measurements), now.toEpochMilli());
+        return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
     }
 
     /** Input on the workers' disks is that of the machines which are up now. */

@@ -192,7 +192,9 @@ public final class CoordinatorNode implements AutoCloseable {
         public boolean takes(Role sender, Object message) {
             return sender == Role.COORDINATOR
                     || !(message instanceof Message.Stranded
-                            || (message instanceof GateMessage && !(message instanceof GateMessage.KeptOut)));
+                            || (message instanceof GateMessage
+                                    && !(message instanceof GateMessage.KeptOut
+                                            || message instanceof GateMessage.Speeds)));
         }
 
         @Override
@@ -208,6 +210,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 leadership.ifPresent(leader -> leader.scheduler().onMessage(report));
             } else if (message instanceof GateMessage.KeptOut report) {
                 leadership.ifPresent(leader -> leader.scheduler().keptOut().heard(report));
+            } else if (message instanceof GateMessage.Speeds speeds) {
+                leadership.ifPresent(leader -> leader.scheduler().measuring().heard(speeds.medians()));
             } else if (message instanceof GateMessage.TryWarehouse(String leader)) {
                 secondOpinion.give(started.join(), leader);
             } else if (message instanceof GateMessage.WarehouseWorks) {

@@ -3,11 +3,11 @@ package reckon.coordinator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import reckon.api.PipelineRequest;
 import reckon.plan.Edge;
 import reckon.plan.ReckonException;
+import reckon.plan.cost.Conditions;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
@@ -19,9 +19,8 @@ public final class RequestedOptions {
         if (!List.of("auto", "naive").contains(request.plan())) {
             throw wrong("the plan is auto or naive, not '" + request.plan() + "'");
         }
-        double failureRate =
-                Objects.requireNonNullElse(request.failureRate(), PlanOptions.DEFAULT_FAILURES_PER_WORKER_HOUR);
-        if (!Double.isFinite(failureRate) || failureRate < 0) {
+        Double failureRate = request.failureRate();
+        if (failureRate != null && (!Double.isFinite(failureRate) || failureRate < 0)) {
             throw wrong("the failure rate is a number from 0 up");
         }
         List<Rule> without = request.without().stream().map(Rule::named).toList();
@@ -29,7 +28,7 @@ public final class RequestedOptions {
                 request.plan().equals("naive"),
                 without,
                 mode(request.edges()),
-                failureRate,
+                Conditions.ASSUMED.withRate(failureRate),
                 request.allowGaps(),
                 cluster,
                 0);

@@ -32,6 +32,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
 import reckon.protocol.Topology;
+import reckon.protocol.WorkerInfo;
 import reckon.schedule.Effects;
 import reckon.schedule.RoundItem;
 import reckon.schedule.RunFigures;
@@ -70,11 +71,13 @@ final class SchedulerHost implements AutoCloseable {
     private final Decisions decisions;
     private final Publisher publisher;
     private final KeptOutWorkers keptOut = new KeptOutWorkers();
+    private final Measuring measuring;
     private Scheduler scheduler;
 
     SchedulerHost(Services services, long term, Publisher publisher) {
         this.services = services;
         this.publisher = publisher;
+        measuring = new Measuring(services.majority(), this::workers, this::now);
         decisions = new Decisions(
                 services.majority(),
                 publisher,
@@ -87,6 +90,7 @@ final class SchedulerHost implements AutoCloseable {
     }
 
     void start() {
+        measuring.start();
         var _ = thread.scheduleWithFixedDelay(
                 guarded(() -> {
                     readMessages();
@@ -132,6 +136,10 @@ final class SchedulerHost implements AutoCloseable {
         return ask(() -> scheduler.workers());
     }
 
+    Measuring measuring() {
+        return measuring;
+    }
+
     KeptOutWorkers keptOut() {
         return keptOut;
     }
@@ -157,6 +165,7 @@ final class SchedulerHost implements AutoCloseable {
     @Override
     public void close() {
         decisions.close();
+        measuring.close();
         thread.shutdown();
     }
 
@@ -345,7 +354,10 @@ final class SchedulerHost implements AutoCloseable {
 
         @Override
         public void finished(String runId, int execution, List<TaskReport> reports, RunFigures figures) {
-            with(runId, execution, run -> decisions.commit(run, reports, figures));
+            with(runId, execution, run -> {
+                decisions.commit(run, reports, figures);
+                measuring.finished(run.plan().explanation(), figures);
+            });
         }
 
         @Override
@@ -363,6 +375,13 @@ final class SchedulerHost implements AutoCloseable {
         public void handOver(String reason) {
             LOG.warn("Handing the leadership over: {}", reason);
             var _ = services.majority().ledger().handOver();
+        }
+
+        @Override
+        public void lost(WorkerInfo worker) {
+            if (!active.isEmpty()) {
+                measuring.lostDuringRun(worker);
+            }
         }
 
         @Override

@@ -1,8 +1,10 @@
 package reckon.gate;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.WarehouseMark;
+import reckon.plan.cost.Speed;
 import reckon.protocol.Message;
 import reckon.protocol.WorkerInfo;
 
@@ -17,6 +19,9 @@ public sealed interface GateMessage {
     record Welcome(String warehouse, @Nullable WarehouseMark mark, Message.Invite invite) implements GateMessage {}
 
     record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}
+
+    /** What a worker has measured, after its runs have ended. */
+    record Speeds(Map<Speed, Double> medians) implements GateMessage {}
 
     /** From a leader whose warehouse fails, to the other coordinators. It asks again and again. */
     record TryWarehouse(String leader) implements GateMessage {}

@@ -82,6 +82,11 @@ public final class WorkerGate {
         lookAgain();
     }
 
+    /** The address of the last that invited this worker. */
+    public synchronized Optional<String> leader() {
+        return Optional.ofNullable(latest).map(welcome -> welcome.invite().leader());
+    }
+
     /** While it is, nothing of a session may pass in either direction, and the leader gives the worker up. */
     public synchronized boolean isShut() {
         return latest != null && !cleared;

@@ -61,7 +61,11 @@ final class WorkerHost implements WorkerEffects, Receiver {
     /** The rest is the size of the young generation, whose garbage is cheap. */
     private static final double LEAST_FREE_SHARE = 2.0 / 3;
 
+    /** A run is published by then, so that a warehouse on the same disk does not wait for the probe. */
+    private static final int MEASURE_AFTER_MILLIS = 500;
+
     private final ScheduledExecutorService coreThread;
+    private final ScheduledExecutorService measuring = threads("measuring", 1);
     private final ExecutorService sender = threads("sender", 1);
     private final ExecutorService chores = threads("chores", 2);
     private final ExecutorService taskThreads;
@@ -75,12 +79,15 @@ final class WorkerHost implements WorkerEffects, Receiver {
     private final PageStore store;
     private final Transport transport;
     private final BlockTraffic traffic;
+    private final Gauges gauges;
+    private final DiskProbe probe;
     private final Seal seal;
     private final WorkerCore core;
     private final WorkerGate gate;
     /** Only the core's thread uses these. */
     private final Map<String, CompletableFuture<Work>> works = new HashMap<>();
 
+    private volatile boolean idle = true;
     private boolean stopped;
 
     WorkerHost(WorkerNode.Settings settings, WorkerNode.Messaging messaging, BlockRoom room, TaskRunner runner)
@@ -92,6 +99,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
         // A store that gets all files at once stalls on some, and ends later.
         uploads = threads("upload", settings.slots());
         store = new PageStore(room.memoryBytes(), new SpillFiles(room.folder(), settings.blockDiskBytes(), chores));
+        gauges = new Gauges(settings.slots(), System::nanoTime);
+        probe = new DiskProbe(room.folder(), gauges);
         List<Class<?>> families = new ArrayList<>(messaging.otherFamilies());
         families.addFirst(Message.class);
         families.addLast(GateMessage.class);
@@ -174,6 +183,10 @@ final class WorkerHost implements WorkerEffects, Receiver {
         switch (message) {
             case PeerMessage.Blocks blocks -> storeAndDeliver(blocks, payloads);
             case GateMessage.Welcome welcome -> gate.onWelcome(welcome);
+            case PeerMessage.Ack ack -> {
+                gauges.acknowledged(ack.run(), ack.sequence());
+                onCore(now -> core.receive(ack, List.of(), now));
+            }
             case Message.FromLeader _ when gate.isShut() -> {}
             case Message other -> onCore(now -> core.receive(other, List.of(), now));
             default -> handler.handle(transport, from, message);
@@ -230,12 +243,17 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages) {
+        gauges.sent(
+                blocks.run(),
+                blocks.sequence(),
+                pages.stream().mapToLong(Page::bytes).sum());
         traffic.send(address, blocks, pages);
     }
 
     @Override
     public void begin(Order.Begin begin) {
         String run = begin.shape().run();
+        idle = false;
         gate.lookAgain();
         works.put(run, CompletableFuture.supplyAsync(() -> Work.decode(seal.open(run, begin.work())), chores));
     }
@@ -296,7 +314,13 @@ final class WorkerHost implements WorkerEffects, Receiver {
             throw new ReckonException(Kind.TRANSIENT, "The attempt was cancelled");
         }
         try {
+            long startNanos = System.nanoTime();
             TaskReport report = computed.store(job::takeLeaveToRepeat);
+            gauges.stored(
+                    report.files().stream()
+                            .mapToLong(TaskReport.OutputFile::bytes)
+                            .sum(),
+                    startNanos);
             onCore(now -> core.finished(job, report, millis, now));
         } catch (ReckonException e) {
             if (e.kind() != Kind.DATA) {
@@ -348,13 +372,22 @@ final class WorkerHost implements WorkerEffects, Receiver {
     @Override
     public void end(String run) {
         CompletableFuture<Work> work = works.remove(run);
+        gauges.forget(run);
         if (work != null) {
             var forgotten =
                     work.thenAcceptAsync(ended -> runner.forget(ended.settings().runId()), chores);
             if (works.isEmpty()) {
                 var _ = forgotten.thenRun(WorkerHost::collectGarbage);
+                idle = true;
+                var _ = measuring.schedule(this::reportSpeeds, MEASURE_AFTER_MILLIS, TimeUnit.MILLISECONDS);
             }
         }
+    }
+
+    private void reportSpeeds() {
+        probe.runIfDue(() -> idle);
+        var speeds = new GateMessage.Speeds(gauges.take());
+        gate.leader().ifPresent(leader -> transport.send(leader, speeds));
     }
 
     /** Else a large run's dead blocks would be collected in the middle of the next, with all other workers waiting. */
@@ -406,6 +439,7 @@ final class WorkerHost implements WorkerEffects, Receiver {
             stopped = true;
             core.close();
         });
+        measuring.shutdownNow();
         transport.close();
         List.of(sender, chores, taskThreads, foldThreads, uploads).forEach(ExecutorService::shutdown);
         try {

@@ -122,6 +122,7 @@ class HostileTextsTest {
                 view.unpublished(),
                 view.refusals(),
                 view.amendments(),
+                view.measurements(),
                 view.warehouse(),
                 view.runs().stream().map(run -> view.remake(run.id())).toList());
     }

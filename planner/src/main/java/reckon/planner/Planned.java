@@ -2,6 +2,7 @@ package reckon.planner;
 
 import java.util.List;
 import reckon.plan.StagePlan;
+import reckon.plan.cost.Conditions;
 import reckon.plan.index.UniqueIndex;
 import reckon.planner.rewrite.Rewritten;
 import reckon.planner.stage.EdgePrices;
@@ -14,6 +15,7 @@ import reckon.planner.stage.OperatorClass;
  * @param seconds from admission to publication, without faults
  * @param shuffledBytes what is sent between workers
  * @param prices indexed by edge
+ * @param conditions what the prices rest on
  */
 public record Planned(
         StagePlan plan,
@@ -21,6 +23,7 @@ public record Planned(
         double seconds,
         long shuffledBytes,
         List<EdgePrices.Price> prices,
+        Conditions conditions,
         List<Operator> operators,
         List<Rewritten.Note> notes,
         List<UniqueIndex> indexes) {

@@ -4,6 +4,7 @@ import java.util.List;
 import reckon.plan.ReckonException;
 import reckon.plan.TaskReport;
 import reckon.protocol.Message;
+import reckon.protocol.WorkerInfo;
 
 /** What a {@link Scheduler} asks of its host. None of these may block, or call the scheduler before returning. */
 public interface Effects {
@@ -42,6 +43,9 @@ public interface Effects {
 
     /** Most workers reach another coordinator, but not this leader. It carries on until it is deposed. */
     void handOver(String reason);
+
+    /** A worker is gone or silent, and had not said that it would leave. */
+    default void lost(WorkerInfo worker) {}
 
     /** For the log: a worker came or went, or an attempt failed or was copied. */
     default void note(String text) {}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import reckon.plan.cost.Speed;
 import reckon.protocol.Order;
 import reckon.protocol.RelayTree;
 import reckon.protocol.RunShape.EdgeShape;
@@ -15,8 +16,7 @@ import reckon.protocol.RunShape.Spread;
 final class InputSources {
     private static final int PUSH_PATIENCE_MILLIS = 100;
 
-    /** A relayed broadcast passes several workers, each of which sends it several times. */
-    private static final long RELAYED_BYTES_A_MILLISECOND = 3_000;
+    private static final long RELAYED_BYTES_A_MILLISECOND = (long) Speed.RELAY.assumed() / 1000;
 
     /** It counts from the last block that came, and all readers below a relay that hears nothing wait so long. */
     private static final long LONGEST_RELAY_MILLIS = 2_000;
@@ -27,16 +27,10 @@ final class InputSources {
     /** Also for latecomers, whose tree is deeper. */
     private static final long LONGEST_CROWDED_RELAY_MILLIS = 10_000;
 
-    /** From a worker that is busy: measured between one-core machines, where sending takes as long as computing. */
-    private static final double PULL_BYTES_A_MILLISECOND = 25_000;
-
-    /** From all producers of an edge, which share the sending, so that only the reader's core limits it. */
-    private static final double GATHER_BYTES_A_MILLISECOND = 100_000;
+    private static final double GATHER_BYTES_A_MILLISECOND = Speed.FREE_PULL.assumed() / 1000;
 
     /** With a millisecond for each worker, what asking the leader and then all producers takes. */
     private static final int GATHER_MILLIS = 50;
-
-    private static final double LOCAL_PULL_BYTES_A_MILLISECOND = 100_000;
 
     private final Run run;
 
@@ -55,7 +49,7 @@ final class InputSources {
                 .map(peer -> peer.address().replaceFirst(":[0-9]+$", ""))
                 .distinct()
                 .count();
-        pullBytesAMillisecond = hosts > 1 ? PULL_BYTES_A_MILLISECOND : LOCAL_PULL_BYTES_A_MILLISECOND;
+        pullBytesAMillisecond = (hosts > 1 ? Speed.BUSY_PULL : Speed.FREE_PULL).assumed() / 1000;
     }
 
     /** For a worker other than its home to get a task's input. */

@@ -200,6 +200,9 @@ final class Membership {
             return;
         }
         effects.note("Lost a worker: " + cause);
+        if (!member.draining) {
+            effects.lost(member.info);
+        }
         leave(member);
         invite(member, now);
         links.lost(member);

@@ -1,6 +1,7 @@
 package reckon.simulator;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import reckon.plan.cost.Speed;
 import reckon.planner.estimate.Costs;
 import reckon.protocol.Topology;
 
@@ -76,12 +77,12 @@ public record ClusterModel(
     /** Each way, for a machine. */
     @JsonProperty
     public double wireBytesPerSecond() {
-        return Costs.WIRE_BYTES_PER_SECOND * coresPerMachine;
+        return Speed.LINK.assumed() * coresPerMachine;
     }
 
     @JsonProperty
     public double diskBytesPerSecond() {
-        return Costs.DISK_BYTES_PER_SECOND;
+        return Speed.DISK.assumed();
     }
 
     /** What a worker holds in memory before it spills. */

@@ -1,5 +1,7 @@
 package reckon.simulator;
 
+import reckon.plan.cost.Speed;
+
 /**
  * What real machines add to the planner's estimates.
  *
@@ -24,12 +26,18 @@ public record Overheads(
     public static final Overheads NONE = new Overheads(1, 1, 0, 0, 0, 0, 0, Double.POSITIVE_INFINITY);
 
     private static final double LEAST_ADMISSION_SECONDS = 0.4;
-    private static final double ROWS_PER_SECOND_OF_A_STORE_CORE = 3e6;
 
     /** Fitted to one-core cloud machines whose traffic passes through tunnels, with MinIO as the warehouse. */
     public static Overheads measured(int storeCores) {
         return new Overheads(
-                0.5, 2.2, 0.05, 150e-6, 10e-6, 18e-9, 0.07e-3, storeCores * ROWS_PER_SECOND_OF_A_STORE_CORE);
+                0.5,
+                2.2,
+                0.05,
+                1 / Speed.TUNNEL_MESSAGES.assumed(),
+                1 / Speed.TUNNEL_BLOCKS.assumed(),
+                1 / Speed.TUNNEL_BYTES.assumed(),
+                0.07e-3,
+                storeCores * Speed.STORE_CORE_ROWS.assumed());
     }
 
     /** Of a processor at one end, without the messages themselves. */

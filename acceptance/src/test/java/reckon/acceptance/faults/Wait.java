@@ -5,13 +5,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Bounded waits. */
-final class Wait {
+public final class Wait {
     /** Long enough for a crowded machine of two cores: it tells a hang from a delay, and measures nothing. */
     static final Duration LIMIT = Duration.ofMinutes(4);
 
     private Wait() {}
 
-    static void until(String what, BooleanSupplier condition) {
+    public static void until(String what, BooleanSupplier condition) {
         long giveUp = System.nanoTime() + LIMIT.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - giveUp > 0) {

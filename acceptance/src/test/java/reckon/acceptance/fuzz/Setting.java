@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import reckon.plan.Edge;
+import reckon.plan.cost.Conditions;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 
@@ -30,7 +31,7 @@ record Setting(PlanOptions options, Knowledge knowledge, long inflation, boolean
                 dice.percent(8),
                 dice.percent(45) ? List.of() : dice.some(List.of(Rule.values()), 1, 5),
                 dice.percent(60) ? null : dice.pick(List.of(Edge.Mode.values())),
-                dice.pick(List.of(0.001, 10.0)),
+                Conditions.ASSUMED.withRate(dice.pick(List.of(0.001, 10.0))),
                 false,
                 new PlanOptions.Cluster(workers, workers, workers * dice.between(1, 2), memoryBytes),
                 inflation * dice.pick(List.of(8, 20, 20, 50, 50, 100, 100, 100_000)));

@@ -7,17 +7,14 @@ import reckon.plan.Expr;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 
-/** What work costs on one core, in seconds. The figures are rough: they choose between plans that differ severalfold. */
+/**
+ * What work costs on one core, in seconds, at each assumed {@link Speed}. The figures are rough: they choose between plans
+ * that differ severalfold.
+ */
 public final class Costs {
-    /** Each way, for each core of a worker. */
-    public static final double WIRE_BYTES_PER_SECOND = 75e6;
-
-    /** Encoding a page, or decoding it. */
-    public static final double CODEC_BYTES_PER_SECOND = 1.5e9;
-
-    public static final double DISK_BYTES_PER_SECOND = 300e6;
     public static final double TASK_SECONDS = 0.003;
     /** How task times vary around their mean, which makes the slowest of 500 take 1.9 times as long. */
     public static final double TASK_VARIATION = 0.25;
@@ -43,9 +40,6 @@ public final class Costs {
     /** Pages pack integers and keep dictionaries. On the settlement job they are a fifth to a third of the plain size. */
     public static final double PACKED_SHARE = 0.35;
 
-    private static final double PARQUET_BYTES_PER_SECOND = 500e6;
-    private static final double CSV_BYTES_PER_SECOND = 150e6;
-
     /** What each worker adds to the time from a stage's last task to its readers' first. */
     private static final double WAIT_SECONDS_A_WORKER = 0.0006;
 
@@ -59,12 +53,12 @@ public final class Costs {
     /** Reading some columns of all of a source's rows, without opening its files. */
     public static double scanSeconds(Source source, List<Column> columns) {
         if (source.spec().format() == SourceSpec.Format.CSV) {
-            return source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum() / CSV_BYTES_PER_SECOND;
+            return source.files().stream().mapToDouble(Source.PinnedFile::bytes).sum() / Speed.CSV_SCAN.assumed();
         }
         double bytes = columns.stream()
                 .mapToDouble(column -> source.storedBytes(column.name()))
                 .sum();
-        return bytes / PARQUET_BYTES_PER_SECOND + (double) source.rows() * 5e-9;
+        return bytes / Speed.PARQUET_SCAN.assumed() + (double) source.rows() * 5e-9;
     }
 
     /** For each row of its first input. A join also pays for building on its second. */
@@ -92,7 +86,7 @@ public final class Costs {
 
     /** What a worker's link carries in a second. */
     public static double workerBytesPerSecond(PlanOptions.Cluster cluster) {
-        return WIRE_BYTES_PER_SECOND * cluster.slots() / cluster.workers();
+        return Speed.LINK.assumed() * cluster.slots() / cluster.workers();
     }
 
     /** From the start of a broadcast until the last worker has all of it. Each sender's block has a tree of its own. */

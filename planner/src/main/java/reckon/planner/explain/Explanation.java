@@ -30,6 +30,7 @@ import reckon.planner.stage.OperatorClass;
  * seconds are estimates.
  *
  * @param rounds after admission, publication included
+ * @param costs what the prices of the edges rest on
  * @param agreements the names of the items of each round before publication
  * @param naive the plan that agrees at every step where it is written, if it was planned too
  */
@@ -41,6 +42,7 @@ public record Explanation(
         @JsonProperty("shuffled_bytes") long shuffledBytes,
         List<StageLine> stages,
         List<EdgeLine> edges,
+        List<CostLine> costs,
         List<List<String>> agreements,
         List<OperatorLine> operators,
         List<Rewritten.Note> rewrites,
@@ -119,6 +121,7 @@ public record Explanation(
                 plan.edges().stream()
                         .map(edge -> line(edge, receives, planned.prices().get(edge.id())))
                         .toList(),
+                CostLine.of(planned.conditions()),
                 plan.rounds().stream()
                         .map(round -> round.items().stream()
                                 .map(StagePlan.Agreement::name)

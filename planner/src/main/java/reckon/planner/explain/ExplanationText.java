@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import reckon.plan.Lists;
+import reckon.plan.cost.Conditions;
 
 /** Lays an explanation out as tables of plain text. */
 final class ExplanationText {
@@ -30,6 +31,7 @@ final class ExplanationText {
         rounds();
         stages();
         edges();
+        costs();
         return text.toString();
     }
 
@@ -133,6 +135,20 @@ final class ExplanationText {
             rows.addFirst(List.of("stages", "routing", "rows", "bytes", "stream", "keep", "durable", "mode"));
         }
         section("Edges (with the time that each mode is expected to add)", rows);
+    }
+
+    private void costs() {
+        section(
+                "Costs (what the prices of edges rest on)",
+                Lists.map(
+                        chosen.costs(),
+                        cost -> List.of(cost.name(), amount(cost), cost.origin() + ": " + cost.evidence())));
+    }
+
+    private static String amount(CostLine cost) {
+        return cost.unit().equals(CostLine.BYTES)
+                ? bytes(Math.round(cost.value())) + "/s a slot"
+                : Conditions.rounded(cost.value()) + " " + cost.unit();
     }
 
     /** The start of a table with a column for each plan. */

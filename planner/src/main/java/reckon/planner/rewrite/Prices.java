@@ -8,6 +8,7 @@ import java.util.Set;
 import reckon.plan.Column;
 import reckon.plan.Rel;
 import reckon.plan.Source;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions.Cluster;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
@@ -39,12 +40,12 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
         double bytesPerSlot = estimator.bytes(rel) / cluster.slots();
         return bytesPerSlot <= HELD_MEMORY_SHARE * (double) cluster.memoryBytesPerSlot()
                 ? 0
-                : bytesPerSlot / Costs.DISK_BYTES_PER_SECOND;
+                : bytesPerSlot / Speed.DISK.assumed();
     }
 
     /** Sending rows by key and finding each one's key on arrival. */
     double exchange(double rows, double rowBytes) {
-        double perByte = (1 - 1.0 / cluster.workers()) / Costs.WIRE_BYTES_PER_SECOND + 2 / Costs.CODEC_BYTES_PER_SECOND;
+        double perByte = (1 - 1.0 / cluster.workers()) / Speed.LINK.assumed() + 2 / Speed.CODEC.assumed();
         return rows * (Costs.BUILD_ROW_SECONDS + rowBytes * perByte) / cluster.slots();
     }
 

@@ -6,10 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import reckon.plan.Edge;
 import reckon.plan.Lists;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;
+import reckon.plan.cost.Conditions;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
 
@@ -23,11 +26,7 @@ public final class EdgePrices {
     public record Price(
             double streamSeconds, double keepSeconds, double durableSeconds, Edge.Mode mode, String reason) {}
 
-    /** Keeping blocks that fit in memory costs only some more work for the garbage collector. */
-    private static final double MEMORY_BYTES_PER_SECOND = 5e9;
-
     private static final double KEPT_SHARE_OF_MEMORY = 0.15;
-    private static final double SYNC_SECONDS = 0.005;
 
     /** A lost machine undoes its own share of the run in any case. Streamed edges may add half as much, or this share. */
     private static final double LEAST_SHARE_AT_RISK = 0.005;
@@ -39,6 +38,11 @@ public final class EdgePrices {
     private final PlanOptions options;
     private final PlanOptions.Cluster cluster;
     private final Timeline timeline;
+    private final double linkSpeed;
+    private final double diskSpeed;
+    private final double syncSeconds;
+    private final double failureRate;
+    private final MeanFailure failure;
     private final List<Price> prices = new ArrayList<>();
     private final Map<Integer, Rerun> reruns = new HashMap<>();
 
@@ -48,21 +52,66 @@ public final class EdgePrices {
      * What it takes to make a stage's output again.
      *
      * @param all the stages that run again in full if all of its tasks must
-     * @param shareSeconds the time to redo what one machine did of it
+     * @param shareSeconds the time to redo what a failure takes of it
      */
     private record Rerun(BitSet all, double shareSeconds) {}
 
     private EdgePrices(StagePlan plan, PlanOptions options) {
-        this.plan = plan;
+        Conditions conditions = options.conditions();
+        this.plan = paced(plan, conditions);
         this.options = options;
         cluster = options.cluster();
-        timeline = new Timeline(plan, cluster);
+        timeline = new Timeline(this.plan, cluster);
+        linkSpeed = conditions.speed(Speed.LINK).value();
+        diskSpeed = conditions.speed(Speed.DISK).value();
+        syncSeconds = 1 / conditions.speed(Speed.SYNCS).value();
+        failureRate = conditions.failureRate().value();
+        failure = MeanFailure.of(conditions.likelyLosses(), cluster.machines());
+    }
+
+    /** With the time that its tasks take on this cluster. One that writes is taken to store as much as it receives. */
+    private static StagePlan paced(StagePlan plan, Conditions conditions) {
+        double pace = conditions.speed(Speed.TASKS).value();
+        double storeSpeed = conditions.speed(Speed.STORE).value();
+        List<Stage> stages = Lists.map(
+                plan.stages(),
+                stage -> new Stage(
+                        stage.id(),
+                        stage.name(),
+                        stage.tasks(),
+                        stage.splits(),
+                        stage.steps(),
+                        stage.taskSeconds() / pace
+                                + storedBytes(plan, stage) / Math.max(1, stage.tasks()) / storeSpeed));
+        return new StagePlan(plan.sources(), stages, plan.edges(), plan.rounds(), plan.tables());
+    }
+
+    private static double storedBytes(StagePlan plan, Stage stage) {
+        boolean writes = stage.steps().stream()
+                .flatMap(step -> step.sinks().stream())
+                .anyMatch(Stage.Sink.Write.class::isInstance);
+        return !writes
+                ? 0
+                : stage.receives().stream()
+                        .map(plan.edges()::get)
+                        .filter(edge -> !(edge.routing() instanceof Edge.Routing.Broadcast))
+                        .mapToDouble(edge -> (double) edge.bytes() * Costs.PACKED_SHARE)
+                        .sum();
     }
 
     /** By edge, whatever modes the plan has now. A stage's edges must come after those that it receives. */
     public static List<Price> of(StagePlan plan, PlanOptions options) {
+        if (!options.conditions().isCalm()) {
+            return of(plan, options, _ -> true);
+        }
+        // A wrong speed could make a copy look free, and a cluster that loses nothing would pay for it every night.
+        List<Price> assumed = of(plan, options.withConditions(Conditions.ASSUMED), _ -> true);
+        return of(plan, options, edge -> assumed.get(edge.id()).mode() == Edge.Mode.DURABLE);
+    }
+
+    private static List<Price> of(StagePlan plan, PlanOptions options, Predicate<Edge> mayBeCopied) {
         EdgePrices pricing = new EdgePrices(plan, options);
-        plan.edges().forEach(edge -> pricing.prices.add(pricing.price(edge)));
+        plan.edges().forEach(edge -> pricing.prices.add(pricing.price(edge, mayBeCopied.test(edge))));
         return List.copyOf(pricing.prices);
     }
 
@@ -73,24 +122,31 @@ public final class EdgePrices {
         return new StagePlan(plan.sources(), plan.stages(), edges, plan.rounds(), plan.tables());
     }
 
-    private Price price(Edge edge) {
+    private Price price(Edge edge, boolean mayBeCopied) {
         Stage producer = plan.stages().get(edge.producer());
         Rerun rerun = reruns.computeIfAbsent(producer.id(), _ -> rerun(producer));
         // Until the run ends, a lost task may need the edge again.
         double exposedHours = (timeline.seconds() - timeline.startSeconds(producer.id())) / 3600;
-        double failures = options.failuresPerWorkerHour() * cluster.workers() * exposedHours;
+        double failures = failureRate * cluster.workers() * exposedHours;
         double bytes = (double) edge.bytes() * Costs.PACKED_SHARE;
         double slotBytes = bytes / Math.min(producer.tasks(), cluster.slots());
-        double resend =
-                bytes / cluster.machines() / Math.min(edge.partitions(), cluster.slots()) / Costs.WIRE_BYTES_PER_SECOND;
+        double resend = bytes
+                * failure.machines()
+                / cluster.machines()
+                / Math.min(edge.partitions(), cluster.slots())
+                / linkSpeed;
 
-        double hitsReader = Math.min(1, (double) timeline.readers(edge) / cluster.machines());
-        double stream = failures * (staysHome(edge) ? rerun.shareSeconds() : hitsReader * fullSeconds(rerun.all()));
+        double hitsReader = Math.min(1, timeline.readers(edge) * failure.machines() / cluster.machines());
+        // A streamed edge never recovers sooner than a kept one.
+        double redoStreamed =
+                Math.max(rerun.shareSeconds(), staysHome(edge) ? 0 : hitsReader * fullSeconds(rerun.all()));
+        double stream = failures * (redoStreamed + resend);
         boolean fits = slotBytes <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
-        double keep = slotBytes / (fits ? MEMORY_BYTES_PER_SECOND : Costs.DISK_BYTES_PER_SECOND)
-                + failures * (rerun.shareSeconds() + resend);
-        double copy = SYNC_SECONDS + slotBytes * (1 / Costs.WIRE_BYTES_PER_SECOND + 1 / Costs.DISK_BYTES_PER_SECOND);
-        double durable = copy * stragglerFactor(Math.min(producer.tasks(), cluster.slots())) + failures * resend;
+        double keep =
+                slotBytes / (fits ? Speed.MEMORY.assumed() : diskSpeed) + failures * (rerun.shareSeconds() + resend);
+        double copy = syncSeconds + slotBytes * (1 / linkSpeed + 1 / diskSpeed);
+        double durable = copy * stragglerFactor(Math.min(producer.tasks(), cluster.slots()))
+                + failures * (resend + failure.takesBothCopies() * rerun.shareSeconds());
 
         if (plan.makesChoice(producer.id())) {
             return new Price(stream, keep, durable, Edge.Mode.DURABLE, "its stage makes a choice");
@@ -98,11 +154,17 @@ public final class EdgePrices {
         if (options.edges() != null) {
             return new Price(stream, keep, durable, options.edges(), "as asked");
         }
-        Edge.Mode safe = keep <= durable ? Edge.Mode.KEEP : Edge.Mode.DURABLE;
-        if (stream > Math.min(keep, durable)) {
-            return new Price(stream, keep, durable, safe, "cheapest");
+        Edge.Mode safe = mayBeCopied && durable < keep ? Edge.Mode.DURABLE : Edge.Mode.KEEP;
+        double safeSeconds = safe == Edge.Mode.KEEP ? keep : durable;
+        if (stream > safeSeconds) {
+            return new Price(
+                    stream,
+                    keep,
+                    durable,
+                    safe,
+                    safeSeconds > durable ? "too few losses have been seen to pay for a copy" : "cheapest");
         }
-        if (failures > 0 && Math.min(keep, durable) - stream < timeline.seconds() * LEAST_SAVING) {
+        if (failures > 0 && safeSeconds - stream < timeline.seconds() * LEAST_SAVING) {
             return new Price(stream, keep, durable, safe, "streaming would save next to nothing");
         }
         return staysHome(edge) || failures == 0 || risk(rerun.all())
@@ -139,12 +201,12 @@ public final class EdgePrices {
             double seconds = switch (mode) {
                 case STREAM -> staysHome(edge) ? earlier.shareSeconds() : fullSeconds(earlier.all());
                 case KEEP -> earlier.shareSeconds();
-                case DURABLE -> 0;
+                case DURABLE -> failure.takesBothCopies() * earlier.shareSeconds();
             };
             before = Math.max(before, seconds);
         }
-        int lostTasks = Math.ceilDiv(stage.tasks(), cluster.machines());
-        double hit = Math.min(1, (double) stage.tasks() / cluster.machines());
+        int lostTasks = (int) Math.ceil(stage.tasks() * failure.machines() / cluster.machines());
+        double hit = Math.min(1, stage.tasks() * failure.machines() / cluster.machines());
         return new Rerun(all, hit * (seconds(lostTasks, stage) + before));
     }
 

@@ -12,6 +12,7 @@ import reckon.plan.Expr;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Type;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.estimate.Costs;
@@ -162,7 +163,7 @@ final class Joins {
 
     /** A worker builds on a broadcast once, for all of its tasks. */
     private double broadcastSeconds(Rows left, Rows right, double rows) {
-        double build = right.count() * Costs.BUILD_ROW_SECONDS + graph.bytes(right) / Costs.CODEC_BYTES_PER_SECOND;
+        double build = right.count() * Costs.BUILD_ROW_SECONDS + graph.bytes(right) / Speed.CODEC.assumed();
         return exchanges.broadcastSeconds(right, left.tasks()) + build + probeSeconds(left, rows, left.tasks());
     }
 
@@ -194,8 +195,8 @@ final class Joins {
     private double moveSeconds(Rows rows, int partitions) {
         double bytes = graph.bytes(rows);
         double wire = Costs.wireBytes(new Edge.Routing.Hash(List.of()), bytes, partitions, cluster);
-        double work = wire / Costs.WIRE_BYTES_PER_SECOND
-                + 2 * bytes / Costs.CODEC_BYTES_PER_SECOND
+        double work = wire / Speed.LINK.assumed()
+                + 2 * bytes / Speed.CODEC.assumed()
                 + Costs.BLOCK_SECONDS * rows.tasks() * partitions;
         return work / Math.min(Math.min(rows.tasks(), partitions), cluster.slots());
     }

@@ -50,6 +50,7 @@ public final class StagePlanner {
                 timeline.seconds(),
                 timeline.shuffledBytes(),
                 prices,
+                options.conditions(),
                 operators,
                 rewritten.notes(),
                 written.indexes());

@@ -12,6 +12,7 @@ import reckon.plan.Edge;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Stage;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
 
@@ -78,16 +79,16 @@ final class StageSummary {
         double seconds = nodes.stream().mapToDouble(this::seconds).sum();
         for (Edge edge : received) {
             double copies = edge.routing() instanceof Edge.Routing.Broadcast ? Math.min(tasks, cluster.slots()) : 1;
-            seconds += copies * (double) edge.bytes() / Costs.CODEC_BYTES_PER_SECOND;
+            seconds += copies * (double) edge.bytes() / Speed.CODEC.assumed();
         }
         for (Edge edge : sent) {
             double bytes = (double) edge.bytes();
             double sending = edge.routing() instanceof Edge.Routing.Broadcast
                     ? Costs.broadcastSeconds(bytes, tasks, cluster.workers(), cluster)
                             * Math.min(tasks, cluster.slots())
-                    : Costs.wireBytes(edge.routing(), bytes, edge.partitions(), cluster) / Costs.WIRE_BYTES_PER_SECOND;
+                    : Costs.wireBytes(edge.routing(), bytes, edge.partitions(), cluster) / Speed.LINK.assumed();
             int blocks = edge.routing() instanceof Edge.Routing.Forward ? 1 : edge.partitions();
-            seconds += bytes / Costs.CODEC_BYTES_PER_SECOND + sending + Costs.BLOCK_SECONDS * blocks * tasks;
+            seconds += bytes / Speed.CODEC.assumed() + sending + Costs.BLOCK_SECONDS * blocks * tasks;
         }
         return Costs.TASK_SECONDS + seconds / tasks;
     }

@@ -9,6 +9,7 @@ import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Split;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
 
@@ -99,7 +100,7 @@ final class UpstreamSample {
         PlanOptions.Cluster cluster = context.options().cluster();
         double readSeconds =
                 share * Costs.scanSeconds(source, Lists.filter(scan.columns(), column -> isRead(column, origin)));
-        double heldSeconds = 2 * graph.bytes(rows) / Costs.CODEC_BYTES_PER_SECOND;
+        double heldSeconds = 2 * graph.bytes(rows) / Speed.CODEC.assumed();
         if ((readSeconds - heldSeconds) / cluster.slots() > Costs.waitSeconds(cluster)) {
             return Optional.empty();
         }

@@ -3,6 +3,7 @@ package reckon.planner.stage;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import reckon.plan.Lists;
+import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions;
 import reckon.planner.estimate.Costs;
 
@@ -37,7 +38,7 @@ final class WaitChains {
         int added = chain(Lists.join(one, other)) - Math.max(longest, Math.max(chain(one), chain(other)));
         double bytes =
                 held.stream().mapToDouble(node -> graph.bytes(Rows.of(node))).sum();
-        return added * Costs.waitSeconds(cluster) > 2 * bytes / Costs.CODEC_BYTES_PER_SECOND / cluster.slots();
+        return added * Costs.waitSeconds(cluster) > 2 * bytes / Speed.CODEC.assumed() / cluster.slots();
     }
 
     private int chain(List<Node> stage) {
