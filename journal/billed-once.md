@@ -24,7 +24,7 @@ The options below were weighed by reasoning, and only the chosen ones were built
 | How is an old run's variable known? | A candidate must match the recorded hash: the recorded day or month, or tonight's value. For a key of dates, the recorded day will do. | Recording every variable as text: they can be long or secret, and the record is kept for good. |
 
 Choosing too few runs for adoption is safe, since the commit knows the real series and refuses while any of their runs lacks claims.
-That does not hold for a pipeline without numbers, or one that takes a new series together with its first index.
+A pipeline without numbers is [refused by its tables](claims-under-faults.md). One that takes a new series together with its first index is not.
 
 `retire` still asks for `--forget` if a pipeline reads the run through `published/`, even where an index would catch a second bill:
 a roll-up would lose rows, which no index sees. A pipeline that only uses `claimed` needs no such flag.
@@ -62,9 +62,3 @@ The ledger's own work for one night's three decisions, in one process and withou
 
 The indexes are derived from the runs again after each commit, and their histories hashed. Keeping them up to date instead needs no
 change of the stored format.
-
-## Left open
-
-A run that loses its files and is made again gets a new folder of claims. A ledger that is restored to the moment between its two commits
-would still name the first folder, and refuse later runs until that run is adopted again. This is reasoned, not run. Keeping the first name
-was rejected, since claims could then differ from the rows without anyone noticing.

@@ -73,7 +73,8 @@ claims, records the adoption and retires it. The same run lists the keys that we
 
 Adopting 400 nights of 100 keys took 68 s, at a load of about 150. Roughly two thirds of that went on binding each night by
 itself, to learn which have the columns. The leader had been killed during a first attempt, and the client's one command still
-ended with all 400 adopted and its night published. The first attempt's run stayed behind, published but unused.
+ended with all 400 adopted and its night published. The first attempt's run stayed behind, published but unused;
+the next leader [now retires it](claims-under-faults.md).
 
 Three mistakes were caught by reading the code, and not by a test:
 

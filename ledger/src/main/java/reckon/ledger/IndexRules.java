@@ -106,14 +106,22 @@ final class IndexRules {
     }
 
     private Optional<String> unadopted(String index, List<Run> sharing, Collection<String> series) {
-        return Optional.of(Lists.filter(sharing, run -> indexes.lacks(run, index)))
+        // Without a series, only its tables tell which runs came before a pipeline's first with the index.
+        boolean isFirst = indexes.entriesOf(index).stream()
+                .noneMatch(entry -> entry.run().profile().use().declared().contains(index));
+        List<Run> earlier =
+                isFirst && series.isEmpty() && profile.use().seriesPrefixes().isEmpty()
+                        ? indexes.adoptable(profile, index)
+                        : sharing;
+        return Optional.of(Lists.filter(
+                        earlier, run -> indexes.lacks(run, index) && !run.key().equals(profile.replaces())))
                 .filter(lacking -> !lacking.isEmpty())
                 .map(lacking ->
                         ("%d earlier run(s) of %s have no claims in the unique index %s, so their rows could be billed"
                                         + " again: %s. Build their claims, or skip them, with `reckon index adopt FILE`.")
                                 .formatted(
                                         lacking.size(),
-                                        seriesOf(lacking.getFirst(), series),
+                                        series.isEmpty() ? "the same tables" : seriesOf(lacking.getFirst(), series),
                                         index,
                                         lacking.stream()
                                                 .limit(NAMED_RUNS)

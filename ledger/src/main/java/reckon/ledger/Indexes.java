@@ -170,7 +170,7 @@ public final class Indexes {
     }
 
     /** The indexes that a run reads, claims keys in, or releases keys of. */
-    List<String> touchedBy(RunProfile profile) {
+    public List<String> touchedBy(RunProfile profile) {
         return Lists.join(
                 Lists.join(profile.use().declared(), profile.use().claimed()), declaredBy(profile.replaces()));
     }

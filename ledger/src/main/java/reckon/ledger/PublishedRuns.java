@@ -127,7 +127,7 @@ public final class PublishedRuns {
         if (run.retention() != Retention.KEPT) {
             return List.of();
         }
-        if (replacements.containsKey(run.key()) || run.key().equals(replaces)) {
+        if (replacements.containsKey(run.key()) || run.key().equals(replaces) || run.buildsClaims()) {
             return path.names(run.key()) ? List.of(run.key()) : List.of();
         }
         return keysOf(run.key(), run.profile().replaces(), path);
@@ -159,7 +159,8 @@ public final class PublishedRuns {
 
     /** Whether the path shows the run while that is published, and neither replaced nor retired. */
     public boolean wouldShow(Run run, PublishedPath path) {
-        return hasTableFor(run, path, keysOf(run.key(), run.profile().replaces(), path));
+        return (!run.buildsClaims() || path.names(run.key()))
+                && hasTableFor(run, path, keysOf(run.key(), run.profile().replaces(), path));
     }
 
     /** Whether publishing a run changes what one of the paths shows, by its own tables or by hiding another's. */

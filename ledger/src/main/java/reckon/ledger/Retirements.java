@@ -4,7 +4,6 @@ import java.util.Optional;
 import reckon.ledger.Reply.Reason;
 import reckon.ledger.Reply.Refused;
 import reckon.plan.Retention;
-import reckon.plan.index.Amendment;
 
 /** The rules by which a published run gives up its files. */
 final class Retirements {
@@ -51,7 +50,7 @@ final class Retirements {
         }
         return book.runs().reversed().stream()
                 .filter(reader -> reader.state() != Run.State.FAILED)
-                .filter(reader -> !reader.profile().tables().contains(Amendment.Adopted.DUPLICATES))
+                .filter(reader -> !reader.buildsClaims())
                 .flatMap(reader -> reader.profile().paths().stream()
                         .filter(path -> published.shows(run, path, null))
                         .map(path -> "The pipeline of run '%s' reads %s".formatted(reader.key(), path)))

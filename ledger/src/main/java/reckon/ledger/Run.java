@@ -8,6 +8,7 @@ import java.util.SortedMap;
 import reckon.plan.Receipt;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
 import reckon.plan.night.Night;
 
 /**
@@ -137,6 +138,11 @@ public record Run(
                 result.summary(),
                 profile,
                 retention);
+    }
+
+    /** Whether the leader has submitted it, to compute what earlier runs would have claimed. */
+    public boolean buildsClaims() {
+        return key.startsWith(Amendment.Adopted.KEY_PREFIX) && profile.tables().contains(Amendment.Adopted.DUPLICATES);
     }
 
     Run in(State newState, Result newResult) {

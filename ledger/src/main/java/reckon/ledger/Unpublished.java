@@ -56,11 +56,16 @@ final class Unpublished {
         run.result().drawn().forEach((name, numbers) -> book.advanceSeries(name, numbers.last()));
     }
 
+    /** Of a run that is committed here already, it takes the files and claims that the warehouse shows. */
     Reply await(Publication publication) {
         if (!book.unknownOf(List.of(publication.receipt())).isEmpty()) {
             Run run = Run.of(publication.receipt());
             book.put(run.in(State.COMMITTED, run.result()));
             book.awaitPublication(publication);
+        } else {
+            book.runById(publication.receipt().runId())
+                    .filter(run -> run.state() == State.COMMITTED)
+                    .ifPresent(run -> replaceFiles(run, publication));
         }
         return new Reply.Done();
     }
@@ -119,10 +124,14 @@ final class Unpublished {
             return failRemake(run, "It drew %s, and was committed with %s".formatted(publish.drawn(), counts));
         }
         RunProfile profile = run.profile().writtenAs(publish.files());
-        book.awaitPublication(
-                new Publication(publicationOf(run).receipt().with(profile), List.copyOf(publish.files())));
+        return new Reply.Changed(replaceFiles(
+                run, new Publication(publicationOf(run).receipt().with(profile), List.copyOf(publish.files()))));
+    }
+
+    private Run replaceFiles(Run run, Publication publication) {
+        book.awaitPublication(publication);
         book.noteRemake(run.id(), null);
-        return new Reply.Changed(book.put(run.with(profile)));
+        return book.put(run.with(publication.receipt().profile()));
     }
 
     Reply failRemake(Run run, String error) {

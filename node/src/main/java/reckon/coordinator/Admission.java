@@ -35,12 +35,16 @@ import reckon.plan.PlanningThread;
 import reckon.plan.ReckonException;
 import reckon.plan.Retention;
 import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
 import reckon.schedule.WorkerView;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Turns a request into a run in the ledger, or into a refusal there, for one term. Its methods block. */
 final class Admission {
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+    /** The keys of the runs that are building claims for a request. */
+    final Set<String> awaitedAdoptions = ConcurrentHashMap.newKeySet();
 
     private final Services services;
     private final Publisher publisher;
@@ -316,10 +320,11 @@ final class Admission {
         return new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
     }
 
-    /** A run that is retired meanwhile can take its files away under the plan, which is no fault of the request. */
+    /** Retiring a run or forgetting its claims can take files away under the plan, which is no fault of the request. */
     private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, boolean mayWait) {
         Submission submission = ticket.submission;
         while (true) {
+            List<Amendment.Batch> amendments = services.majority().read(LedgerView::amendments);
             PublishedRuns published = visibleRuns();
             PublishedView view = new PublishedView(
                     published,
@@ -335,7 +340,8 @@ final class Admission {
                 if (!awaited.isEmpty()) {
                     return new Prepared(Unplanned.command(submission, awaited), null);
                 }
-                if (retired(visibleRuns()) == retired(published)) {
+                if (retired(visibleRuns()) == retired(published)
+                        && amendments.equals(services.majority().read(LedgerView::amendments))) {
                     throw e;
                 }
             }

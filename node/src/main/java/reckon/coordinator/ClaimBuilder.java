@@ -38,7 +38,6 @@ import tools.jackson.databind.node.ObjectNode;
  * draws no numbers and is retired once its tables are among the claims. Its methods block.
  */
 record ClaimBuilder(Services services, Publisher publisher, SchedulerHost scheduler, Admission admission) {
-    private static final String PREFIX = "adopt-";
     private static final int RUNS_AT_ONCE = 200;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
 
@@ -127,7 +126,7 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
 
     private List<KeyColumn> columnsOf(Keys keys, Target target, PipelineRequest request) {
         Pipeline.Step table = Lists.filter(
-                        bind(requestFor(PREFIX, List.of(keys), target, request), Instant.now())
+                        bind(requestFor(Amendment.Adopted.KEY_PREFIX, List.of(keys), target, request), Instant.now())
                                 .steps(),
                         step -> step.name().equals(AdoptionSql.tableOf(0)))
                 .getFirst();
@@ -154,7 +153,22 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
 
     private Optional<String> buildAtOnce(
             Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
-        String key = PREFIX + UUID.randomUUID();
+        String key = Amendment.Adopted.KEY_PREFIX + UUID.randomUUID();
+        admission.awaitedAdoptions.add(key);
+        try {
+            return buildUnder(key, target, runs, request);
+        } finally {
+            admission.awaitedAdoptions.remove(key);
+        }
+    }
+
+    /** Of the claims that the run of this key builds at this position. */
+    static String folderOf(String index, String key, int position) {
+        return Claims.folderOf(index, key + " " + position);
+    }
+
+    private Optional<String> buildUnder(
+            String key, Target target, List<Map.Entry<Keys, List<KeyColumn>>> runs, PipelineRequest request) {
         Run run = await(
                 admission.admit(requestFor(key, Lists.map(runs, Map.Entry::getKey), target, request), key),
                 now -> !now.state().isUndecided() && now.state() != Run.State.COMMITTED);
@@ -168,7 +182,7 @@ record ClaimBuilder(Services services, Publisher publisher, SchedulerHost schedu
         List<Amendment> adoptions = new ArrayList<>();
         for (Map.Entry<Keys, List<KeyColumn>> each : runs) {
             List<OutputFile> own = ofTable(files, AdoptionSql.tableOf(adoptions.size()));
-            String folder = Claims.folderOf(target.index, key + " " + adoptions.size());
+            String folder = folderOf(target.index, key, adoptions.size());
             services.warehouse().claims().keep(folder, own);
             adoptions.add(new Amendment.Adopted(
                     each.getKey().run(), new Claims(target.index, each.getValue(), null, folder, Claims.rowsIn(own))));

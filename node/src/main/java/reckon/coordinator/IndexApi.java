@@ -10,6 +10,7 @@ import reckon.api.Route;
 import reckon.ledger.Indexes;
 import reckon.ledger.LedgerView;
 import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
 import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.index.Amendment;
@@ -92,8 +93,30 @@ record IndexApi(Services services, Supplier<Leadership> leadership) {
         List<String> keys = wish.runs().isEmpty()
                 ? holders.stream().takeWhile(key -> !key.equals(wish.before())).toList()
                 : Lists.distinct(wish.runs());
+        requireUnused(name);
         leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
         published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
         return new Forgotten(name, keys);
+    }
+
+    /** The run would lose its night's work, and a committed one could not be made again. */
+    private void requireUnused(String name) {
+        Publisher publisher = leadership.get().publisher();
+        services.majority()
+                .read(view -> view.runs().stream()
+                        .filter(run -> run.state() == Run.State.RUNNING
+                                || (run.state() == Run.State.COMMITTED
+                                        && publisher.visibleAtMillis(run.id()).isEmpty()))
+                        .filter(run -> view.published()
+                                .indexes()
+                                .touchedBy(run.profile())
+                                .contains(name))
+                        .findFirst())
+                .ifPresent(run -> {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            "Run '%s' is using the unique index %s. Try again when it has ended."
+                                    .formatted(run.key(), name));
+                });
     }
 }

@@ -19,6 +19,11 @@ record Leadership(
                 services,
                 publisher,
                 new Retiring(services.majority(), services.warehouse(), publisher.custody()));
+        Chores.start(
+                "adoptions",
+                services,
+                publisher,
+                new AbandonedAdoptions(services.majority(), admission.awaitedAdoptions));
         Chores.start("summing", services, publisher, new SummingOldRuns(services));
         Chores.start("failures", services, publisher, new RecordingFailures(publisher.custody()));
         return new Leadership(

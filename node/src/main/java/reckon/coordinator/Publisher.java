@@ -507,9 +507,9 @@ final class Publisher implements AutoCloseable {
                 custody.makeVoid(receipt);
                 return false;
             }
-            List<OutputFile> missing =
-                    warehouse.shows(receipt) ? List.of() : warehouse.missing(receipt.runId(), publication.files());
-            if (!custody.verify()) {
+            boolean isShown = warehouse.shows(receipt);
+            List<OutputFile> missing = isShown ? List.of() : warehouse.missing(receipt.runId(), publication.files());
+            if (!custody.verify() || (isShown && learnOtherClaims(receipt))) {
                 return false;
             }
             if (!missing.isEmpty()) {
@@ -532,6 +532,19 @@ final class Publisher implements AutoCloseable {
             markPublished(new Command.MarkPublished(receipt.runId(), mark.get()));
         }
         return mark.isPresent();
+    }
+
+    /** A run that was made again has two sets of claims, and those of the visible rows count. Returns whether they are news. */
+    private boolean learnOtherClaims(Receipt known) {
+        Optional<Warehouse.Published> other = warehouse
+                .find(known.key())
+                .filter(shown -> !shown.receipt()
+                        .profile()
+                        .use()
+                        .claims()
+                        .equals(known.profile().use().claims()));
+        other.ifPresent(shown -> majority.require(new Command.Await(new Publication(shown.receipt(), shown.files()))));
+        return other.isPresent();
     }
 
     private void markPublished(Command.MarkPublished note) {

@@ -203,12 +203,14 @@ final class Recovery {
         Set<String> voided = runIds(receipts.stream()
                 .filter(receipt -> receipt.retention() == Retention.VOID)
                 .toList());
-        List<Receipt> unknown = majority.read(view -> view.unknownOf(receipts).stream()
+        // A run that was made again has a receipt for each commit, with other claims. Its manifest's comes last.
+        Map<String, Receipt> latest = new LinkedHashMap<>();
+        receipts.forEach(receipt -> latest.put(receipt.runId() + " " + receipt.retention(), receipt));
+        List<Receipt> unknown = majority.read(view -> view.unknownOf(List.copyOf(latest.values())).stream()
                 // The entry of a void run's commit has numbers that it has returned since.
                 .filter(receipt -> receipt.retention() == Retention.VOID || !voided.contains(receipt.runId()))
                 .filter(receipt -> receipt.runId().equals(idsByKey.get(receipt.key())))
                 .filter(receipt -> !Survey.isTakenByAnother(receipt, view))
-                .distinct()
                 .toList());
         Set<String> unfinished = runIds(unknown);
         Set<String> found = runIds(contents.receipts());

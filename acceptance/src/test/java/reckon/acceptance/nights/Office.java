@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -135,6 +136,15 @@ final class Office {
     void retire(String name) {
         var _ = cluster.client(Duration.ofMinutes(1))
                 .post(Client.runPath(key(name)) + "/retire", Map.of("forget", true));
+    }
+
+    /** In the index that has the test's own name. */
+    void forgetAll() {
+        var _ = cluster.client(Duration.ofMinutes(1)).post("/v1/indexes/" + own + "/forget", Map.of("all", true));
+    }
+
+    Optional<JsonNode> status(String key) {
+        return cluster.client(Duration.ofMinutes(1)).get(Client.runPath(key));
     }
 
     Reckon.Result output(String name) {

@@ -11,6 +11,9 @@ public sealed interface Amendment {
 
     /** Claims that were built after the run. They take the place of any that it had. */
     record Adopted(String run, Claims claims) implements Amendment {
+        /** How the key of a run that builds claims starts. */
+        public static final String KEY_PREFIX = "adopt-";
+
         /** The table in which a run that builds claims lists the keys that were billed twice or are NULL. */
         public static final String DUPLICATES = "adopted_duplicates";
 

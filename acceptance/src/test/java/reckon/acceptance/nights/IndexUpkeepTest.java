@@ -1,0 +1,136 @@
+package reckon.acceptance.nights;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import reckon.acceptance.cluster.RunningCluster;
+import reckon.plan.ReckonException;
+
+/** What {@code index adopt} and {@code index forget} mean for the runs around them. */
+@ExtendWith(Office.Opener.class)
+class IndexUpkeepTest {
+    private static final String INDEX = "CREATE UNIQUE INDEX $own ON $own_billed (id);";
+    private static final String NO_IDS = """
+            CREATE TEMP TABLE $own_billed AS FROM 'in*.parquet';
+            CREATE TABLE $own_total AS SELECT sum(id) AS amount FROM $own_billed;
+            """;
+    private static final String IDS = "CREATE TABLE $own_billed AS FROM 'in*.parquet';";
+
+    private final Office office;
+
+    IndexUpkeepTest(Office office) {
+        this.office = office;
+        office.write("in.parquet", "FROM range(3) t(id)");
+    }
+
+    @Test
+    void aFirstIndexNeedsTheEarlierRunsClaimsAlsoWithoutNumbers() throws IOException {
+        office.publish("first", NO_IDS);
+
+        assertThat(office.refusal("second", NO_IDS + INDEX)).contains(office.key("first"), "reckon index adopt");
+
+        office.adopt(NO_IDS + INDEX, "--run", office.key("first")).expect(0);
+        office.assertClaimed(NO_IDS + INDEX);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldInputMustBeAsListed(boolean onWorkers, @TempDir Path folder) throws IOException {
+        Path list = Files.writeString(folder.resolve("list"), "in.parquet\n");
+        Path longer = Files.writeString(folder.resolve("longer"), "in.parquet\nin-late.parquet\n");
+        String where = "--input-on-workers=" + onWorkers;
+        office.run("first", NO_IDS, where, "--expect", list).expect(0);
+
+        assertThat(office.adopt(NO_IDS + INDEX, "--run", office.key("first"), where, "--expect", longer)
+                        .expect(1)
+                        .err())
+                .contains("in-late.parquet");
+        office.adopt(NO_IDS + INDEX, "--run", office.key("first"), where, "--expect", list)
+                .expect(0);
+
+        office.assertClaimed(NO_IDS + INDEX);
+    }
+
+    @Test
+    void forgettingGivesWayToARunThatIsUsingTheIndex() {
+        office.publish("first", IDS + INDEX);
+        office.write("in.parquet", "FROM range(3, 1000000) t(id)");
+        String endless = IDS + INDEX + "CREATE TABLE slow AS SELECT max(md5(repeat(id || '', 50000))) FROM $own_billed";
+        var night = CompletableFuture.supplyAsync(() -> office.submit("night", endless), Thread.ofVirtual()::start);
+        List<String> forget = List.of("index", "forget", "$own", "--all");
+        try {
+            await(office.key("night"), "state", "running");
+            assertThat(office.call(forget).expect(2).err()).contains(office.key("night"));
+        } finally {
+            office.call(List.of("cancel", office.key("night")));
+            night.join();
+        }
+        office.call(forget).expect(0);
+    }
+
+    @Test
+    void forgettingDoesNotRefuseANightThatIsBeingPlanned() {
+        office.publish("night-0", IDS + INDEX);
+        for (int night = 1; night <= 10; night++) {
+            office.write("in.parquet", "FROM range(%d, %1$d + 1) t(id)".formatted(10 * night));
+            String name = "night-" + night;
+            var run = CompletableFuture.supplyAsync(() -> office.submit(name, IDS + INDEX), Thread.ofVirtual()::start);
+            LockSupport.parkNanos(Duration.ofMillis(8L * night).toNanos());
+            var _ = catchThrowableOfType(ReckonException.class, office::forgetAll);
+
+            assertThat(run.join().has("run_id")).as(run.join()::toString).isTrue();
+        }
+    }
+
+    @Test
+    void aRunThatListsOldDuplicatesIsReadOnlyByItsKey() throws IOException {
+        office.publish("first", IDS);
+        office.publish("twice", IDS);
+        String key = office.adopt(IDS + INDEX).expect(0).out().replaceFirst("(?s).*reckon output ([-\\w]+).*", "$1");
+        String count =
+                "CREATE TABLE $own_count AS SELECT count(*) AS n FROM read_parquet('published/%s/adopted_duplicates/*.parquet')";
+
+        assertThat(office.refusal("all", count.formatted("*" + key))).contains("No published run has a file");
+        assertThat(RunningCluster.table(
+                        office.publish("named", count.formatted(key)),
+                        office.key("count").replace('-', '_')))
+                .containsExactly("3");
+    }
+
+    /** This is what a leader leaves behind if it dies before it has recorded the adoption. */
+    @Test
+    void aRunWhoseClaimsNobodyWaitsForIsRetired() throws IOException {
+        String key = "adopt-" + UUID.randomUUID();
+        String sql = "CREATE TABLE adopted_duplicates AS FROM 'in.parquet'";
+        office.publish("users-own", sql);
+        office.submit("left", sql, "key", key);
+
+        await(key, "retired", "true");
+        office.output("users-own").expect(0);
+    }
+
+    private void await(String key, String field, String value) {
+        long giveUp = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        while (office.status(key)
+                .filter(run -> run.path(field).asString("").equals(value))
+                .isEmpty()) {
+            assertThat(System.nanoTime() - giveUp)
+                    .as("%s of %s is never %s", field, key, value)
+                    .isNegative();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+    }
+}
