@@ -1,5 +1,7 @@
 # Values that the sample did not show were merged or misordered
 
+The report of spellings is superseded by a grouping; see [input-declared-or-equal](input-declared-or-equal.md).
+
 **Found by** independent testers (models), but for the first, which the manual admitted.
 
 | It showed as | Cause | Fix | Case |

@@ -27,7 +27,7 @@ The shadow is the user's own formula on another number, so it needs no knowledge
 - **Values are judged before an aggregate,** while each still has its row. After it, each number needs a run of digits of its own in the result.
   Only `list` and `string_agg` carry all numbers of a group, or `max(n)` over a night would collect millions of tags. Those names and `error` are the only functions that the check knows.
 
-The check now has five classes of about 760 lines.
+That made five classes of about 760 lines.
 
 ## What it costs
 
@@ -37,7 +37,7 @@ From the data alone, `000017` and `5` is as much invoice 175 as invoice 17.
 The settlement's plan is unchanged: `explain` prints the same 149 lines as 0.8.0, since it publishes plain numbers. A pipeline without them pays. These are seconds for
 2 million numbers on 2 workers, three alternating runs after one to warm up, on a busy machine:
 
-| The only column | 0.8.0 | Now |
+| The only column | 0.8.0 | First version |
 |---|---|---|
 | `n` | 1.0, 1.1, 0.9 | 1.0, 0.9, 0.8 |
 | `'INV-' \|\| n` | 0.9, 0.9, 0.9 | 3.1, 2.8, 3.5 |
@@ -46,3 +46,41 @@ The settlement's plan is unchanged: `explain` prints the same 149 lines as 0.8.0
 
 In the last, one task does the final grouping, probably since a list is estimated at four elements. The times were taken before the rule for nines was tightened.
 Publishing the plain number removes the cost.
+
+## Making it cheap
+
+`'INV-' || n` is the most ordinary invoice number, and 0.8.0 planned no check for it at all. The first version spent 5 to 6 µs of task time on each. It searched every value with two regular
+expressions (305 and 430 ns alone) and nested lambdas. Then it shuffled a text for each number through a grouping, a window and a join, only to find that no two values look alike.
+
+Two facts of the data spare both, and neither knows a formula:
+
+- **A value usually differs from its shadow by the number alone.** One `replace` (85 ns) shows that, and the run of digits is then known. Other rows, such as 2 and 27 in `INV-2027-`, take the search.
+- **If the digits of all values exceed their numbers by the same amount, no two look alike.** The amount is 0 for a text, and 2027000000 for `2027000000 + n`. One total tells. The shuffles stay in the plan behind a
+  semi join with that total, and get rows only if it leaves a doubt.
+
+| Option | Task seconds for 2 million `'INV-' \|\| n`, as a multiple of 0.8.0's in the same trial | Outcome |
+|---|---|---|
+| The first version | 10 | |
+| Both facts, keeping each row's digits, hash and tag for the case of doubt | 2.9 | The two were not timed apart. |
+| Keep the value, shadow and tag instead, and hash only in doubt | 2.3 | Chosen. A long letter is now kept twice on its worker until the check ends. |
+| A second grouping for the window | the same | Chosen: 8 stages for 10, and in doubt 2.4 to 2.7 s for 2.6 to 2.9 s. I expected a gain in the usual case too, and saw none. |
+| Judge nothing, but compute and keep the shadows | 1.5 | A trial for the floor: 0.53 to 0.60 s, where the check takes 0.68 to 0.89 s and 0.8.0 0.37 to 0.44 s. |
+| Judge in Java | not built | It can at best reach that floor, and aggregates that DuckDB runs would need the rule a second time in SQL. |
+| Drop evident rows at once, and keep nothing | not built | `if(n = 1, '1', '') \|\| n` shows 11 twice, and only the evident row of 11 can tell. |
+| Prove from the formula that a constant prefix is harmless | not built | That is the first entry of a new list of forms. |
+
+These are the runs' own seconds for 2 million numbers on 2 workers, three alternating runs after one to warm up, on a busy machine. The command's start adds about 0.6 s to each.
+
+| The only column | 0.8.0 | First version | Now |
+|---|---|---|---|
+| `'INV-' \|\| n` | 0.5, 0.7, 0.8 | 3.9, 3.8, 4.3 | 1.2, 1.4, 1.2 |
+| `'INV-' \|\| lpad(n::VARCHAR, 8, '0')` | 1.4, 1.2, 1.3 | 3.8, 3.5, 3.2 | 1.2, 0.8, 1.0 |
+| `printf('%s-%06d', 'INV', n)` | 0.5, 0.7, 0.5 | 3.6, 3.9, 3.3 | 1.4, 0.9, 1.0 |
+| `'INV-2027-' \|\| n` | 0.4, 0.4, 0.4 | 3.4, 3.6, 3.4 | 0.8, 0.9, 0.9 |
+| `n \|\| '/2027'` | 0.3, 0.4, 0.5 | 3.6, 3.4, 3.8 | 0.8, 0.8, 0.9 |
+| `format('INV-{:08d}', n)` | 0.6, 0.5, 0.4 | 3.6, 3.2, 3.2 | 0.8, 0.8, 0.9 |
+| `'INV-' \|\| n` after an inner join | 0.8, 0.9, 0.9 | 3.0, 3.3, 3.2 | 1.1, 1.1, 1.1 |
+| `array_to_string(list(n), ',')` in 50,000 groups | 2.3, 2.1, 2.1 | 8.8, 7.7, 7.8 | 3.2, 3.4, 3.8 |
+
+So forms that 0.8.0 took on trust still take twice its time in a pipeline that does nothing else, or a quarter of a second more for a million numbers. Lists pay for a second ordered aggregate and
+the search of their shadow. Varying digits right before the number, as in `k || lpad(n::VARCHAR, 8, '0')`, leave a doubt, and take 2.4 to 2.7 s.

@@ -40,9 +40,26 @@ DuckDB gives 4. Now the key is converted to the column's type, exactly as for a 
 
 ## Two spellings in a statement that runs whole
 
-The search of such a statement's plan for keys of groups is gone, since it missed joins and comparisons. Scans report the spellings in every undeclared column of numbers that reaches one.
-The existing report could not be reused: it has one budget for all columns, so a column of ids would have used it up, and `1.1` in one column would have clashed with `1.10` in another.
-A second scan as text, with a grouping, would be exact at any size, but reads the files twice and without the filter that drops their totals.
+The search of such a statement's plan for keys of groups is gone, since it missed joins and comparisons. Every undeclared column of numbers that reaches one must spell each number in one way.
 
-So each column keeps 1,000 texts, and beyond that its shortest fraction and its longest one that ends in a zero. No fraction can have two spellings unless the second is longer than the first. This can refuse a column
-of many amounts in two formats that happen never to meet, and it misses `17` beside `17.0` among so many values, which the manual defines as one number.
+| Option | Outcome |
+|---|---|
+| Scans report up to 1,000 texts of a column to the coordinator, and beyond that its shortest fraction and its longest one that ends in a zero | Built first (`0cbd94a0`). Among 4,000 values it published `917` beside `917.0`, and refused `2.5` beside `3.50`. |
+| Report all texts | Not built. The coordinator would hold a column of ids in its heap. |
+| Carry each text to the statement's one task | Not built. It would have to pass every view, join and grouping on the way, and one task would do all the work. |
+| A second scan as text | Not built. It reads the files twice. |
+| **The scan gives the spellings as one more field, and the plan groups that by number** | Chosen. It is exact at any size, spreads and spills as any grouping does, and tasks report no spellings at all. |
+
+The planner adds the grouping after filters have moved, so a row that a scan's filter drops does not count. All scans of a source feed one grouping, since two views may each read one spelling.
+These are seconds for 2 million rows in 20 files on 2 workers, three alternating runs after one to warm up, on a busy machine:
+
+| The statement reads | 0.8.0, with no check | Up to 1,000 texts | Exact |
+|---|---|---|---|
+| A depot, of which a few are busy | 1.7, 1.8, 1.8 | 1.7, 1.8, 1.7 | 2.0, 1.9, 1.8 |
+| Also a unique id, and 100,000 different amounts | 3.1, 3.2, 3.2 | 4.1, 3.8, 4.1 | 4.4, 4.1, 4.4 |
+
+Planned statements had a limit of 1,000 too. It missed nothing, since beyond it any unusual spelling failed the run, but it refused sound files. Their groupings now use the same check, for fractions that can be codes.
+There `17` and `17.0` remain one number, as in 0.8.0.
+
+I expected the check to end the refusal of `12.5` beyond a sample of `19.99` in joins and comparisons as well. It cannot, since the second spelling is in no scan. The case `csv-spellings-beyond-the-sample` joins `12.5`
+to the codes `'12.5'` and `'12.50'` in the SQL, and would bill that row twice. So that refusal stays.
