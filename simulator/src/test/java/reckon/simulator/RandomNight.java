@@ -39,11 +39,20 @@ final class RandomNight {
 
     /** @param streams whether to add {@link RandomStreaming} to the seed's plans and faults */
     RandomNight(long seed, Topology topology, boolean streams) {
+        this(seed, topology, streams, 1);
+    }
+
+    /** With {@link #withOutages outages}, and with zones on every other seed. */
+    static RandomNight ofOutages(long seed, Topology topology) {
+        return new RandomNight(seed, topology, true, seed % 2 == 0 ? 1 : ZONES).withOutages();
+    }
+
+    private RandomNight(long seed, Topology topology, boolean streams, int zones) {
         random = new SplittableRandom(seed);
         outages = new SplittableRandom(~seed);
         int machines = random.nextInt(10) == 0 ? random.nextInt(9, 40) : random.nextInt(1, 9);
         var model = ClusterModel.of(machines, random.nextInt(1, 4), random.nextInt(1, 3));
-        simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed, streams ? ZONES : 1);
+        simulation = new Simulation(model.withTasks(1, 0.4, 0).withTopology(topology), seed, zones);
         faults = new Faults(simulation);
         streaming = streams ? new RandomStreaming(seed, simulation, faults.fired) : null;
     }
@@ -73,7 +82,7 @@ final class RandomNight {
     }
 
     private List<Machine> someMachines() {
-        if (outages.nextInt(3) == 0) {
+        if (simulation.machines.getFirst().zone != null && outages.nextBoolean()) {
             String zone = "z" + outages.nextInt(ZONES);
             return Lists.filter(simulation.machines, machine -> zone.equals(machine.zone));
         }

@@ -27,8 +27,9 @@ class RandomNightTest {
         List<Topology> topologies = List.of(Topology.FLAT, Topology.MIXED, Topology.GRID);
         assertThat(IntStream.range(0, 90)
                         .parallel()
-                        .mapToObj(seed -> new RandomNight(seed, topologies.get(seed % 3))
-                                .withOutages().run().submissions.stream().allMatch(Submission::isPublished)))
+                        .mapToObj(
+                                seed -> RandomNight.ofOutages(seed, topologies.get(seed % 3)).run().submissions.stream()
+                                        .allMatch(Submission::isPublished)))
                 .containsOnly(true);
     }
 

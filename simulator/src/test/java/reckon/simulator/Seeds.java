@@ -24,8 +24,10 @@ final class Seeds {
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        var night = new RandomNight(seed, topology, streams);
-                        (streams ? night.withOutages() : night).run();
+                        RandomNight night = (streams
+                                        ? RandomNight.ofOutages(seed, topology)
+                                        : new RandomNight(seed, topology, false))
+                                .run();
                         counts.merge("MB folded on arrival", night.simulation.foldedBytes >> 20, Long::sum);
                         counts.merge("faults", (long) night.faults.fired.size(), Long::sum);
                         for (Submission run : night.submissions) {
