@@ -17,6 +17,9 @@ final class SecondOpinion {
     private static final Logger LOG = LoggerFactory.getLogger(SecondOpinion.class);
     private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
+    /** A try that took longer has met the outage too, and only seen its end first. */
+    private static final Duration LONGEST_TRY = Duration.ofSeconds(3);
+
     private final AtomicBoolean isTrying = new AtomicBoolean();
 
     static void ask(Services services) {
@@ -35,17 +38,20 @@ final class SecondOpinion {
         }
         Thread.ofPlatform().name("second-opinion").daemon().start(() -> {
             try {
+                long startNanos = System.nanoTime();
                 Logbook logbook = new Logbook(services.warehouse());
                 if (services.majority()
                         .read(LedgerView::warehouse)
                         .map(mark -> logbook.identity().isPresent() && logbook.hasInItsEpoch(mark))
                         .orElse(true)) {
                     services.warehouse().checkWritable();
-                    services.transport()
-                            .send(
-                                    leader,
-                                    new GateMessage.WarehouseWorks(
-                                            services.transport().address()));
+                    if (System.nanoTime() - startNanos < LONGEST_TRY.toNanos()) {
+                        services.transport()
+                                .send(
+                                        leader,
+                                        new GateMessage.WarehouseWorks(
+                                                services.transport().address()));
+                    }
                 }
             } catch (RuntimeException e) {
                 LOG.debug("The warehouse fails here too", e);

@@ -180,6 +180,8 @@ class CustodyTest {
             publisher.recover(new Recovery.Choices(false, List.of("night"), null));
             Keeper.await(() -> keeper.run("night").state() == Run.State.PUBLISHED);
             assertThat(keeper.majority.read(LedgerView::series)).isEqualTo(Map.of("INV", 4L));
+            assertThat(keeper.commit("next").receipt().drawn().get("INV").first())
+                    .isEqualTo(5);
         }
     }
 

@@ -169,7 +169,9 @@ final class Bucket implements Shelves {
         SortedMap<String, SortedMap<String, Long>> runs = new TreeMap<>();
         for (S3Store.Listed manifest : visible) {
             String key = Path.of(manifest.address().key()).getName(1).toString();
-            // One without files only keeps the place of a run that is retired or void.
+            if (manifests.computeIfAbsent(manifest, this::filesOf).isEmpty() && !isMarker(manifest)) {
+                runs.put(key, new TreeMap<>());
+            }
             for (S3Address object : manifests.computeIfAbsent(manifest, this::filesOf)) {
                 String name = Shelves.nameOf(object.key());
                 runs.computeIfAbsent(key, _ -> new TreeMap<>()).put(name, checksums.getOrDefault(object, UNREADABLE));
@@ -177,6 +179,15 @@ final class Bucket implements Shelves {
             }
         }
         return runs;
+    }
+
+    private boolean isMarker(S3Store.Listed manifest) {
+        return store.parse(manifest.address(), in -> ApiJson.MAPPER.readTree(in.readAllBytes()))
+                .orElseThrow()
+                .path("receipt")
+                .path("retention")
+                .asString("")
+                .matches("RETIRED|VOID");
     }
 
     private List<S3Address> filesOf(S3Store.Listed manifest) {

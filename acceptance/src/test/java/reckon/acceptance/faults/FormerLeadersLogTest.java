@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import reckon.client.Client;
+import tools.jackson.databind.JsonNode;
 
 /** Two copies of one coordinator's folder stand for a leader that is cut off as it commits, and for its successor. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -49,7 +50,7 @@ class FormerLeadersLogTest {
         try (Trial trial = new Trial("unrecorded")) {
             Cluster cluster = trial.cluster;
             trial.start(1, 1);
-            var _ = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
+            JsonNode monday = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
             String id = cluster.status().path("warehouse").path("id").asString();
             Path entry = Files.createSymbolicLink(
                     cluster.warehouse().resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
@@ -66,7 +67,9 @@ class FormerLeadersLogTest {
             assertThat(cluster.warehouse().resolve("night")).doesNotExist();
             cluster.call("coordinator", "recover", "--discard", "night").expect(0);
             assertThat(stateOfNight(client)).isEqualTo("failed");
-            var _ = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
+            JsonNode next = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
+            assertThat(Outpost.firstOf(next, "REC"))
+                    .isEqualTo(monday.path("series").path("REC").path("last").asLong() + 1);
             assertThat(cluster.warehouse().resolve("night")).doesNotExist();
         }
     }
