@@ -20,7 +20,7 @@ public sealed interface GateMessage {
 
     record KeptOut(WorkerInfo worker, String cause) implements GateMessage {}
 
-    /** What a worker has measured, after its runs have ended. */
+    /** What a worker has measured, after each run. */
     record Speeds(Map<Speed, Double> medians) implements GateMessage {}
 
     /** From a leader whose warehouse fails, to the other coordinators. It asks again and again. */

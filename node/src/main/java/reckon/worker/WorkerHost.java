@@ -243,11 +243,12 @@ final class WorkerHost implements WorkerEffects, Receiver {
 
     @Override
     public void sendBlocks(String address, PeerMessage.Blocks blocks, List<Page> pages) {
-        gauges.sent(
-                blocks.run(),
-                blocks.sequence(),
-                pages.stream().mapToLong(Page::bytes).sum());
+        gauges.sent(blocks.run(), blocks.sequence(), bytesOf(pages));
         traffic.send(address, blocks, pages);
+    }
+
+    private static long bytesOf(List<Page> pages) {
+        return pages.stream().mapToLong(Page::bytes).sum();
     }
 
     @Override
@@ -355,7 +356,9 @@ final class WorkerHost implements WorkerEffects, Receiver {
     public void sync(String run, long attempt, List<Page> pages) {
         chores.execute(() -> {
             try {
+                long startNanos = System.nanoTime();
                 store.sync(pages);
+                gauges.synced(bytesOf(pages), startNanos);
                 onCore(now -> core.synced(run, attempt, null, now));
             } catch (ReckonException e) {
                 LOG.warn("Run {}: could not sync durable blocks: {}", run, e.getMessage());
@@ -379,8 +382,8 @@ final class WorkerHost implements WorkerEffects, Receiver {
             if (works.isEmpty()) {
                 var _ = forgotten.thenRun(WorkerHost::collectGarbage);
                 idle = true;
-                var _ = measuring.schedule(this::reportSpeeds, MEASURE_AFTER_MILLIS, TimeUnit.MILLISECONDS);
             }
+            var _ = measuring.schedule(this::reportSpeeds, MEASURE_AFTER_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
