@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
+import reckon.acceptance.faults.Wait;
 import reckon.plan.ReckonException;
 
 /** What {@code index adopt} and {@code index forget} mean for the runs around them. */
@@ -123,14 +124,10 @@ class IndexUpkeepTest {
     }
 
     private void await(String key, String field, String value) {
-        long giveUp = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-        while (office.status(key)
-                .filter(run -> run.path(field).asString("").equals(value))
-                .isEmpty()) {
-            assertThat(System.nanoTime() - giveUp)
-                    .as("%s of %s is never %s", field, key, value)
-                    .isNegative();
-            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-        }
+        Wait.until(
+                field + " of " + key + " is " + value,
+                () -> office.status(key)
+                        .filter(run -> run.path(field).asString("").equals(value))
+                        .isPresent());
     }
 }
