@@ -38,6 +38,7 @@ public final class EdgePrices {
     private final PlanOptions options;
     private final PlanOptions.Cluster cluster;
     private final Timeline timeline;
+    private final double memorySpeed;
     private final double linkSpeed;
     private final double diskSpeed;
     private final double syncSeconds;
@@ -62,6 +63,7 @@ public final class EdgePrices {
         this.options = options;
         cluster = options.cluster();
         timeline = new Timeline(this.plan, cluster);
+        memorySpeed = Speed.MEMORY.assumed() * conditions.speed(Speed.TASKS).value();
         linkSpeed = conditions.speed(Speed.LINK).value();
         diskSpeed = conditions.speed(Speed.DISK).value();
         syncSeconds = 1 / conditions.speed(Speed.SYNCS).value();
@@ -142,8 +144,7 @@ public final class EdgePrices {
                 Math.max(rerun.shareSeconds(), staysHome(edge) ? 0 : hitsReader * fullSeconds(rerun.all()));
         double stream = failures * (redoStreamed + resend);
         boolean fits = slotBytes <= (double) cluster.memoryBytesPerSlot() * KEPT_SHARE_OF_MEMORY;
-        double keep =
-                slotBytes / (fits ? Speed.MEMORY.assumed() : diskSpeed) + failures * (rerun.shareSeconds() + resend);
+        double keep = slotBytes / (fits ? memorySpeed : diskSpeed) + failures * (rerun.shareSeconds() + resend);
         double copy = syncSeconds + slotBytes * (1 / linkSpeed + 1 / diskSpeed);
         double durable = copy * stragglerFactor(Math.min(producer.tasks(), cluster.slots()))
                 + failures * (resend + failure.takesBothCopies() * rerun.shareSeconds());

@@ -69,6 +69,16 @@ class EdgePricesTest {
     }
 
     @Test
+    void fasterProcessorsMakeKeepingAsMuchCheaperAsTheRun() {
+        double usual = EdgePrices.of(SHORT, OPTIONS).getFirst().keepSeconds();
+
+        assertThat(EdgePrices.of(SHORT, measured(List.of(), 1, 1, 1, 1, 2))
+                        .getFirst()
+                        .keepSeconds())
+                .isLessThanOrEqualTo(usual / 2);
+    }
+
+    @Test
     void aLostZoneCostsMoreThanAMachineAndSparesTheCopiesInOtherZones() {
         StagePlan fine = Chains.of(3, 10_000, 0.5, 100_000_000_000L);
         EdgePrices.Price machine = firstPrice(fine, new Loss(0, 10, 1, 0.002, true));
