@@ -332,7 +332,12 @@ final class Admission {
                     submission.key(),
                     submission.request().replaces());
             try {
-                return prepare(ticket, pinned, published, view);
+                Optional<Instant> earlier = EarlierInput.timeOf(services.majority(), submission.key());
+                Prepared prepared = prepare(ticket, pinned, published, view);
+                // If the run that it repeats has failed meanwhile, this is a new one, with its own time and snapshots.
+                if (earlier.isEmpty() || earlier.equals(EarlierInput.timeOf(services.majority(), submission.key()))) {
+                    return prepared;
+                }
             } catch (ReckonException e) {
                 List<String> awaited = mayWait && e.kind() == ReckonException.Kind.USAGE
                         ? view.awaitedFrom(openBeside(published, submission.key()))

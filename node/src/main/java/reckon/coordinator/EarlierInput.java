@@ -27,16 +27,12 @@ public final class EarlierInput {
                             AdmittedPlan.decode(open.get().plan()).stages().sources())
                     .keySet();
         }
-        return committed(majority, key).map(run -> recorded(records, run)).orElse(List.of());
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find)).map(run -> recorded(records, run)).orElse(List.of());
     }
 
-    /** A filter on the clock chooses among a table's files, so a repeat of a committed run is planned for that run's time. */
+    /** A filter on the clock chooses among a table's files, so a repeat is planned for its run's time. */
     static Optional<Instant> timeOf(Majority majority, @Nullable String key) {
-        return committed(majority, key).map(run -> Instant.ofEpochMilli(run.admittedAtMillis()));
-    }
-
-    private static Optional<Run> committed(Majority majority, @Nullable String key) {
-        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find));
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view::unfailedRun)).map(run -> Instant.ofEpochMilli(run.admittedAtMillis()));
     }
 
     /** For a reader without a ledger. */
