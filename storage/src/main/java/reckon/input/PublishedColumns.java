@@ -3,6 +3,7 @@ package reckon.input;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,12 +52,23 @@ public final class PublishedColumns implements AutoCloseable {
     private Type described(Footer footer, int position) {
         Path empty = Scratch.write(Scratch.newPath(".parquet"), Trailer.emptyFile(footer.schema()));
         try {
-            String query = "DESCRIBE FROM read_parquet(%s, hive_partitioning = false)"
-                    .formatted(Sql.literal(Glob.escape(empty.toString())));
-            return database.type(database.rows(query).get(position).get(1));
+            String file = Sql.literal(Glob.escape(empty.toString()));
+            String columns = "DESCRIBE FROM read_parquet(%s, hive_partitioning = false)".formatted(file);
+            String leaves = "SELECT concat(converted_type) FROM parquet_schema(%s) WHERE type IS NOT NULL".formatted(file);
+            return asStored(
+                    database.type(database.rows(columns).get(position).get(1)),
+                    database.rows(leaves).stream().skip(footer.columns().get(position).firstLeaf()).map(List::getFirst).iterator());
         } finally {
             Scratch.delete(empty);
         }
+    }
+
+    /** DuckDB describes a timestamp in milliseconds as any other, so each leaf's converted type has to tell. */
+    private static Type asStored(Type type, Iterator<String> leaves) {
+        if (type.children().isEmpty()) {
+            return leaves.next().equals("TIMESTAMP_MILLIS") ? Type.of(Type.Kind.TIMESTAMP_MS) : type;
+        }
+        return Types.withChildren(type, Lists.map(type.children(), child -> asStored(child, leaves)));
     }
 
     @Override

@@ -62,6 +62,11 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
         return new History(place, List.of(), List.of(), List.of());
     }
 
+    /** The field ids stay. */
+    History withoutSnapshots() {
+        return new History(place, List.of(), List.of(), layouts);
+    }
+
     /** As in SQL, names of tables and columns match whatever their case. */
     static String fold(String name) {
         return name.toLowerCase(Locale.ROOT);
@@ -119,8 +124,12 @@ record History(String place, List<Snapshot> snapshots, List<Member> runs, List<T
 
     /** The current tables, each as its latest run spells it, by its folded name. */
     SortedMap<String, String> tables() {
+        return tablesIn(current());
+    }
+
+    SortedMap<String, String> tablesIn(Snapshot snapshot) {
         SortedMap<String, String> names = new TreeMap<>();
-        for (Member run : Lists.filter(runs, run -> run.isIn(current()))) {
+        for (Member run : Lists.filter(runs, run -> run.isIn(snapshot))) {
             run.parts.forEach((table, part) -> names.put(table, layouts.get(part.layout).table));
         }
         return names;

@@ -21,6 +21,7 @@ import reckon.warehouse.Warehouse;
  */
 final class HistoryLog {
     private static final int DIGITS = 10;
+    private static final long NONE = -1;
 
     private record Version(long number, History history) {}
 
@@ -53,22 +54,30 @@ final class HistoryLog {
     /** Its current snapshot is the ledger as it stood at some time during this call. */
     History current() {
         History history = latest().history;
-        return history.shows(ledger.now(namespace.path())) ? history : advance();
+        return history.shows(ledger.now(namespace.path())) ? history : advance(NONE);
     }
 
-    private synchronized History advance() {
+    /** As {@link #current}, but it lists the files first. If one is lost, all are made again, without the earlier snapshots. */
+    History mended() {
+        Version last = latest();
+        return Set.copyOf(manifests.names("")).containsAll(filesOf(last.history)) ? current() : advance(last.number);
+    }
+
+    /** @param broken the number of a version that has lost files */
+    private synchronized History advance(long broken) {
         while (true) {
             Version last = latest();
             Ledger.Moment moment = ledger.now(namespace.path());
-            if (last.history.shows(moment)) {
-                return last.history;
+            History before = last.number == broken ? last.history.withoutSnapshots() : last.history;
+            if (before.shows(moment)) {
+                return before;
             }
             ledger.requireOwnWarehouse();
             String name = nameOf(last.number + 1);
             String prefix = name + "-"
                     + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
             long id = last.history.nextId(System.currentTimeMillis());
-            History next = new SnapshotWriter(warehouse, address, manifests, id, prefix).write(last.history, moment);
+            History next = new SnapshotWriter(warehouse, address, manifests, id, prefix).write(before, moment);
             if (versions.create(name, History.FORMAT.pack(next))) {
                 // After a long pause the number may be that of a version which has been swept away.
                 return latest().history;
@@ -116,16 +125,20 @@ final class HistoryLog {
         }
         List<Long> kept = numbers.subList(numbers.size() - 2, numbers.size());
         Set<String> needed = new HashSet<>();
-        for (History history : Lists.map(kept, this::read)) {
-            history.runs().forEach(run -> run.parts().values().forEach(part -> needed.add(part.manifest())));
-            for (String table : Lists.distinct(Lists.map(history.layouts(), layout -> History.fold(layout.table())))) {
-                history.snapshots().forEach(snapshot -> needed.add(Manifests.listName(snapshot, table)));
-            }
-        }
+        kept.forEach(number -> needed.addAll(filesOf(read(number))));
         // The files of a later version may be being written.
         String later = nameOf(kept.getLast() + 1);
         delete(manifests, name -> name.compareTo(later) < 0 && !needed.contains(name));
         delete(versions, name -> name.compareTo(nameOf(kept.getFirst())) < 0);
+    }
+
+    private static Set<String> filesOf(History history) {
+        Set<String> names = new HashSet<>();
+        history.runs().forEach(run -> run.parts().values().forEach(part -> names.add(part.manifest())));
+        for (History.Snapshot snapshot : history.snapshots()) {
+            history.tablesIn(snapshot).keySet().forEach(table -> names.add(Manifests.listName(snapshot, table)));
+        }
+        return names;
     }
 
     synchronized void deleteAll() {

@@ -68,7 +68,7 @@ public final class Namespaces {
         }
     }
 
-    /** Gives each namespace a snapshot of what is published now. One that fails hides no other. */
+    /** Gives each namespace a snapshot of what is published now, with all of its files. One that fails hides no other. */
     public List<NamespaceStatus> refresh() {
         return names().stream().flatMap(name -> refresh(name).stream()).toList();
     }
@@ -77,7 +77,7 @@ public final class Namespaces {
         Optional<HistoryLog> found = Optional.empty();
         try {
             found = find(name);
-            return found.map(log -> NamespaceStatus.of(log.namespace(), log.current()));
+            return found.map(log -> NamespaceStatus.of(log.namespace(), log.mended()));
         } catch (ReckonException e) {
             String pattern = found.map(log -> log.namespace().pattern()).orElse("");
             return Optional.of(NamespaceStatus.failing(name, pattern, e.getMessage()));

@@ -3,11 +3,16 @@ package reckon.iceberg.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.avro.file.DataFileReader;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.commons.io.FileUtils;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -15,6 +20,8 @@ import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import reckon.plan.Json;
 import reckon.warehouse.Warehouse;
 
@@ -96,6 +103,45 @@ class NamespacesTest {
             books.publish(warehouse, "night-" + books.kept.size(), select);
             assertThat(answer(namespaces, "billing").status()).as(select).isEqualTo(422);
         }
+    }
+
+    @Test
+    void refusesMillisecondsWithinAColumnAndNamesTheField() {
+        Map.of(
+                        "[NULL::TIMESTAMP_MS]", "v.element",
+                        "MAP {1: NULL::TIMESTAMP_MS}", "v.value",
+                        "{'a': [NULL::TIMESTAMP], 'b': NULL::TIMESTAMP_MS, 'c': 1}", "v.b")
+                .forEach((value, field) -> {
+                    books.shown.clear();
+                    books.publish(warehouse, "night-" + field, "{'x': 1, 'y': NULL::TIMESTAMP} AS u, " + value + " AS v");
+                    assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("column " + field, "TIMESTAMP_MS");
+                });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0000000001-.*-run-.*", "0000000001-.*-list-.*", "0000000002-.*-list-.*", "0000000002"})
+    void metadataIsMadeAgainOnceOneOfItsFilesIsLost(String name) throws IOException {
+        publish("night-1", "1 AS v");
+        long last = publish("night-2", "2 AS v").currentSnapshot().snapshotId();
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+        assertThat(load(namespaces).snapshots()).hasSize(2);
+        Files.delete(FileUtils.listFiles(warehouse.resolve(".reckon/iceberg").toFile(), null, true).stream()
+                .filter(file -> file.getName().matches(name))
+                .findFirst()
+                .orElseThrow()
+                .toPath());
+
+        assertThat(namespaces.refresh().getFirst().problem()).isNull();
+
+        TableMetadata table = load(namespaces);
+        for (Snapshot snapshot : table.snapshots()) {
+            File list = new File(URI.create(snapshot.manifestListLocation()));
+            try (var manifests = new DataFileReader<GenericRecord>(list, new GenericDatumReader<>())) {
+                manifests.forEach(manifest -> assertThat(new File(URI.create(manifest.get("manifest_path").toString()))).exists());
+            }
+        }
+        assertThat(table.currentSnapshot().snapshotId()).isGreaterThan(last);
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-records", "2");
     }
 
     @Test
