@@ -41,6 +41,28 @@ recreated namespace resolve to other rows.
 Iceberg's library writes the manifests, schemas and name mapping. Its writer of manifest lists is not public, and its
 builder of table metadata chooses ids and times itself, so those two are filled in from the library's schemas.
 
+## What a second look found
+
+**A lost file stayed lost.** The history named a manifest, nothing looked whether it was there, and every later snapshot
+listed it again. The upkeep now lists the folder, and starts the snapshots anew if a file is missing. Writing that one file
+again would keep the pins, but lists record each manifest's length, which another release of the library need not reproduce.
+Requests do not list, since 2,500 nights have 18,000 files.
+
+**Milliseconds inside a list, map or struct passed as `TIMESTAMP`,** because DuckDB describes them so. The leaves of the
+Parquet schema decide now, and the table is refused, as it is for a flat column.
+
+**The fault test allowed a 404 for an expired pin, but never demanded one,** and it asked only for the latest pin. It now asks every
+coordinator for every pin, after `retire` and after `recover`, and counts a retirement as known once its first file is gone. We
+planted five faults in the catalog, one at a time:
+
+| Planted fault | Caught as |
+|---|---|
+| Requests do not read the ledger | Step 1 seen after step 2 was known |
+| A replaced night stays for one snapshot | Rows that no step has |
+| A pin is ignored | Another snapshot than the pinned one |
+| `retire` expires nothing | 200 for a pin that holds the run (a new check) |
+| `retire` expires everything | 404 for a pin without the run (a new check) |
+
 ## Measured
 
 2,500 real runs of seven one-row tables, published into a folder with the namespace in place. 32 shared cores at a load

@@ -30,7 +30,9 @@ Filters reach their scans only in the rewriter, which runs after the input is pi
 
 Only the last was built. It always uses the default rules and no statistics, or a repeat with `--plan naive` would pin other
 files and be refused. We overlooked that `now()` is folded into such filters too: a repeat on the next day would have chosen other
-files. A repeat of a committed run is therefore planned for that run's time. The reference skips no file, so it checks this.
+files. A repeat is therefore planned for its run's time. At first that held only for committed runs, so a client that
+asked again while its run was open was told that the key had other files. If the run fails while its repeat is planned, the
+repeat is a new run and is planned again. The reference skips no file, so it checks this.
 
 For a table of a catalog, the highest number in its folder may be a commit that failed. We refuse to guess, and ask for the
 catalog, a hint file or the metadata file.

@@ -27,12 +27,15 @@ public final class EarlierInput {
                             AdmittedPlan.decode(open.get().plan()).stages().sources())
                     .keySet();
         }
-        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find)).map(run -> recorded(records, run)).orElse(List.of());
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
+                .map(run -> recorded(records, run))
+                .orElse(List.of());
     }
 
     /** A filter on the clock chooses among a table's files, so a repeat is planned for its run's time. */
     static Optional<Instant> timeOf(Majority majority, @Nullable String key) {
-        return majority.read(view -> Optional.ofNullable(key).flatMap(view::unfailedRun)).map(run -> Instant.ofEpochMilli(run.admittedAtMillis()));
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view::unfailedRun))
+                .map(run -> Instant.ofEpochMilli(run.admittedAtMillis()));
     }
 
     /** For a reader without a ledger. */

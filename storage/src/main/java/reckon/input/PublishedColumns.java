@@ -54,10 +54,14 @@ public final class PublishedColumns implements AutoCloseable {
         try {
             String file = Sql.literal(Glob.escape(empty.toString()));
             String columns = "DESCRIBE FROM read_parquet(%s, hive_partitioning = false)".formatted(file);
-            String leaves = "SELECT concat(converted_type) FROM parquet_schema(%s) WHERE type IS NOT NULL".formatted(file);
+            String leaves =
+                    "SELECT concat(converted_type) FROM parquet_schema(%s) WHERE type IS NOT NULL".formatted(file);
             return asStored(
                     database.type(database.rows(columns).get(position).get(1)),
-                    database.rows(leaves).stream().skip(footer.columns().get(position).firstLeaf()).map(List::getFirst).iterator());
+                    database.rows(leaves).stream()
+                            .skip(footer.columns().get(position).firstLeaf())
+                            .map(List::getFirst)
+                            .iterator());
         } finally {
             Scratch.delete(empty);
         }

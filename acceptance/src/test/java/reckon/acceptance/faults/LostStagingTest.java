@@ -74,6 +74,8 @@ class LostStagingTest {
             assertThat(warehouse().resolve(".reckon/void-monday.json"))
                     .content()
                     .contains("VOID");
+            cluster.call("namespace", "create", "billing", "*").expect(0);
+            assertThat(billsInTheCatalog(cluster)).containsExactly("2");
         }
         try (Outpost rebuilt = Outpost.on(folder.resolve("new"), warehouse())) {
             rebuilt.client().post("/v1/coordinators/catch-up", Map.of());
@@ -82,7 +84,16 @@ class LostStagingTest {
             Files.writeString(rebuilt.input.resolve("monday-2.csv"), "item\nmonday-a\nmonday-b\n");
             assertThat(rebuilt.bill("monday-2", "INV")).isEqualTo(3);
             assertThat(bills()).containsExactly("1,tuesday-a", "2,tuesday-b", "3,monday-a", "4,monday-b");
+            assertThat(billsInTheCatalog(rebuilt)).containsExactly("2", "4");
         }
+    }
+
+    /** How many each snapshot has. */
+    private static List<String> billsInTheCatalog(Outpost cluster) {
+        return cluster.client()
+                .get("/iceberg/v1/namespaces/billing/tables/bills")
+                .orElseThrow()
+                .findValuesAsString("total-records");
     }
 
     @Test

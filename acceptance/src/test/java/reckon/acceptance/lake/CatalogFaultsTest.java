@@ -7,6 +7,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ class CatalogFaultsTest {
             publish("night-0", null);
             readers = Lists.map(
                     house.cluster().layout().coordinators(), address -> Parallel.start("reader", () -> poll(address)));
+            await(() -> stepsBySnapshot.containsValue(1));
             int night = 0;
             for (String signal : List.of("KILL", "STOP", "KILL")) {
                 String leader = leader();
@@ -90,13 +92,15 @@ class CatalogFaultsTest {
                     expiring.add("billing@" + snapshot);
                 }
             });
-            step(Map.of(), "fix-1", () -> house.call("retire", "fix-1").expect(0));
+            step(Map.of(), "fix-1", () -> retire("fix-1"));
             await(() -> stepsBySnapshot.containsValue(steps.size() - 1));
+            assertThatExactlyTheRetiredRunsPinsHaveExpired();
 
             long last = knownSnapshot.get();
             loseTheLedger();
             assertThat(house.call("namespace", "list").json().findPath("pinned").asString())
                     .isEqualTo("billing@" + last);
+            assertThatExactlyTheRetiredRunsPinsHaveExpired();
             publish("night-9", null);
             await(() -> stepsBySnapshot.containsValue(steps.size() - 1));
         } finally {
@@ -104,6 +108,33 @@ class CatalogFaultsTest {
         }
         assertThat(Lists.map(readers, CompletableFuture::join)).allMatch(answers -> answers > 20);
         assertThat(List.copyOf(stepsBySnapshot.values())).isSorted().doesNotHaveDuplicates();
+    }
+
+    /** The step counts as known as soon as a file is gone, which is before the command returns. */
+    private void retire(String key) {
+        List<Path> files = house.filesOf(List.of(key)).values().stream()
+                .flatMap(table -> table.keySet().stream())
+                .map(Path::of)
+                .toList();
+        CompletableFuture<?> command =
+                Parallel.start("retire", () -> house.call("retire", key).expect(0));
+        await(() -> command.isCompletedExceptionally() || files.stream().anyMatch(Files::notExists));
+        knownStep.set(steps.size() - 1);
+        command.join();
+    }
+
+    private void assertThatExactlyTheRetiredRunsPinsHaveExpired() {
+        assertThat(expiring).isNotEmpty();
+        for (String address : house.cluster().layout().coordinators()) {
+            for (long snapshot : stepsBySnapshot.keySet()) {
+                String pin = "billing@" + snapshot;
+                await(() -> ask(address, pin, "journal")
+                        .map(answer -> assertThat(answer.statusCode())
+                                .as("the pin of step %d", stepsBySnapshot.get(snapshot))
+                                .isEqualTo(expiring.contains(pin) ? 404 : 200))
+                        .isPresent());
+            }
+        }
     }
 
     private void loseTheLedger() throws IOException {
@@ -148,28 +179,35 @@ class CatalogFaultsTest {
         knownStep.set(steps.size() - 1);
     }
 
-    /** Returns how many answers it got. */
+    /** Returns how often it got both tables. */
     private int poll(String address) {
         int answers = 0;
         while (!isOver) {
             int earliestStep = knownStep.get();
             long earliestSnapshot = knownSnapshot.get();
             Optional<Long> seen = look(address, "billing", "invoices");
-            seen.ifPresent(snapshot -> {
+            Optional<Long> pinned = seen.flatMap(snapshot -> {
                 assertThat(snapshot).isGreaterThanOrEqualTo(earliestSnapshot);
                 assertThat(stepsBySnapshot.get(snapshot)).isGreaterThanOrEqualTo(earliestStep);
                 knownSnapshot.accumulateAndGet(snapshot, Math::max);
-                look(address, "billing@" + snapshot, "journal")
-                        .ifPresent(pinned -> assertThat(pinned).isEqualTo(snapshot));
+                // The latest snapshot alone would seldom show that a pin is ignored.
+                var _ = lookAtPin(address, stepsBySnapshot.firstKey());
+                return lookAtPin(address, snapshot);
             });
-            answers += seen.isPresent() ? 1 : 0;
+            answers += pinned.isPresent() ? 1 : 0;
             LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
         }
         return answers;
     }
 
-    /** The table's snapshot, after noting which step it shows. Empty without an answer. */
-    private Optional<Long> look(String address, String namespace, String table) {
+    private Optional<Long> lookAtPin(String address, long snapshot) {
+        Optional<Long> seen = look(address, "billing@" + snapshot, "journal");
+        seen.ifPresent(id -> assertThat(id).as("the pinned snapshot").isEqualTo(snapshot));
+        return seen;
+    }
+
+    /** Empty if the coordinator is down or knows no leader. */
+    private Optional<HttpResponse<String>> ask(String address, String namespace, String table) {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create("http://%s/iceberg/v1/namespaces/%s/tables/%s".formatted(address, namespace, table)))
                 .header(
@@ -179,9 +217,13 @@ class CatalogFaultsTest {
         HttpResponse<String> response = http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
                 .exceptionally(_ -> null)
                 .join();
-        if (response == null
-                || response.statusCode() == 503
-                || (response.statusCode() == 404 && expiring.contains(namespace))) {
+        return Optional.ofNullable(response).filter(answer -> answer.statusCode() != 503);
+    }
+
+    /** The table's snapshot, after noting which step it shows. Empty without an answer. */
+    private Optional<Long> look(String address, String namespace, String table) {
+        HttpResponse<String> response = ask(address, namespace, table).orElse(null);
+        if (response == null || (response.statusCode() == 404 && expiring.contains(namespace))) {
             return Optional.empty();
         }
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);

@@ -23,5 +23,11 @@ class LakeTest {
     class Snapshots extends PinnedSnapshotCases {}
 
     @Nested
+    class OpenRuns extends OpenRunCases {}
+
+    @Nested
+    class Indexes extends IndexCases {}
+
+    @Nested
     class Types extends ServedTypesCases {}
 }

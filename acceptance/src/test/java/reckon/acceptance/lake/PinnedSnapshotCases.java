@@ -19,7 +19,7 @@ import reckon.plan.Json;
 
 /** Which snapshot of a table a run reads. */
 abstract class PinnedSnapshotCases {
-    private static List<String> ids(String key, String sql) {
+    static List<String> ids(String key, String sql) {
         return RunningCluster.table(
                 LAKE.folder.run(key, sql, LAKE.tables()).expect(0).json(), "t");
     }

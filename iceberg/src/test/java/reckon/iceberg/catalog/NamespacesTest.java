@@ -113,8 +113,10 @@ class NamespacesTest {
                         "{'a': [NULL::TIMESTAMP], 'b': NULL::TIMESTAMP_MS, 'c': 1}", "v.b")
                 .forEach((value, field) -> {
                     books.shown.clear();
-                    books.publish(warehouse, "night-" + field, "{'x': 1, 'y': NULL::TIMESTAMP} AS u, " + value + " AS v");
-                    assertThat(namespaces.refresh().getFirst().refused().get("t")).contains("column " + field, "TIMESTAMP_MS");
+                    books.publish(
+                            warehouse, "night-" + field, "{'x': 1, 'y': NULL::TIMESTAMP} AS u, " + value + " AS v");
+                    assertThat(namespaces.refresh().getFirst().refused().get("t"))
+                            .contains("column " + field, "TIMESTAMP_MS");
                 });
     }
 
@@ -137,7 +139,9 @@ class NamespacesTest {
         for (Snapshot snapshot : table.snapshots()) {
             File list = new File(URI.create(snapshot.manifestListLocation()));
             try (var manifests = new DataFileReader<GenericRecord>(list, new GenericDatumReader<>())) {
-                manifests.forEach(manifest -> assertThat(new File(URI.create(manifest.get("manifest_path").toString()))).exists());
+                manifests.forEach(manifest -> assertThat(new File(
+                                URI.create(manifest.get("manifest_path").toString())))
+                        .exists());
             }
         }
         assertThat(table.currentSnapshot().snapshotId()).isGreaterThan(last);
