@@ -24,6 +24,8 @@ Simulated on 132 machines, three seeds, in seconds:
 | With the growing roster | 32, 34, 30 | 42, 43, 39 |
 | **And this** | 33, 34, 32 | 35, 33, 34 |
 
+With 16 worker processes on a busy machine, three of which lacked five links, one run took 4.4 s and the next 3.1 s, against 2.5 s with those three dead.
+
 Fifteen calm nights on 64 machines took 29.6 s on average with 0.8.0 and 28.7 s with all of these changes, at worst 33.4 and 30.8 s, with two needless exclusions and none.
 With 1,600 workers and one machine lost, the leader sent and received exactly as many messages as before.
 

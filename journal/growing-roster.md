@@ -30,6 +30,8 @@ Simulated on 132 machines, three seeds, in seconds from submission, before any c
 | Half wake a second after the start | 40, 43, 42 | 31, 32, 29 |
 | One worker replaced every 3 s | 46, 52, 42 | 40, 44, 38 |
 
+With 11 worker processes and links of 25 MB/s on a busy machine, a run whose first worker was back early took 9.3 s, against 6.0 and 6.7 s if all came together. That gap is not explained yet.
+
 It has a cost. When a third returns at 96% of the scan, their partitions move back although little is left to gain: 70, 68 and 68 s against
 [65, 67 and 69 s](waiting.md). Pricing a move against the work that it spreads is the next step.
 
