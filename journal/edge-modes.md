@@ -1,5 +1,7 @@
 # What the edge modes cost
 
+The speeds and the failure rate are no longer constants: see [measured-costs.md](measured-costs.md).
+
 ## The question
 
 The planner prices each edge from a formula. Does its choice hold up against the real scheduler's recovery?

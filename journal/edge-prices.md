@@ -1,5 +1,7 @@
 # Edge prices
 
+The speeds and the failure rate are no longer constants: see [measured-costs.md](measured-costs.md).
+
 ## The problem
 
 Streaming an edge is free until a machine is lost, and then all of its producers run again. Keeping blocks costs little
