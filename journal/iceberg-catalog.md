@@ -63,6 +63,8 @@ planted five faults in the catalog, one at a time:
 | `retire` expires nothing | 200 for a pin that holds the run (a new check) |
 | `retire` expires everything | 404 for a pin without the run (a new check) |
 
+The real catalog passes, and so did one run of a copy of the test with its warehouse on MinIO.
+
 ## Measured
 
 2,500 real runs of seven one-row tables, published into a folder with the namespace in place. 32 shared cores at a load
