@@ -280,7 +280,7 @@ class PlantedFaultsTest {
         List<Event.Refused> refusals = History.only(Event.Refused.class, sound).stream()
                 .filter(refused -> !refused.job().equals(jobOf(Book.Story.RETIRED, "a")))
                 .toList();
-        assertThat(refusals).hasSize(14);
+        assertThat(refusals).hasSize(15);
         Event.Listing last = History.only(Event.Listing.class, sound).getLast();
         for (Event.Refused refused : refusals) {
             Job job = refused.job();
