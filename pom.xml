@@ -19,6 +19,7 @@
     <module>ledger</module>
     <module>simulator</module>
     <module>node</module>
+    <module>settlement</module>
     <module>cli</module>
     <module>acceptance</module>
   </modules>

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reckon</groupId>
+      <artifactId>reckon-settlement</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
       <artifactId>reckon-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import reckon.plan.Installation;
 
 /** One node of a local cluster. Its process id and its log lie outside its own folder, which may be wiped. */
 public record NodeProcess(Path cluster, String id, String role) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 
 /** The secrets of deploy/night.sh. No step here opens a connection. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** What the commands promise to scripts. Each test has keys and series of its own. */

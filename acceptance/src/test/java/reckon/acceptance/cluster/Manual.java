@@ -5,7 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 
 /** The examples, as users find them. */
 public final class Manual {

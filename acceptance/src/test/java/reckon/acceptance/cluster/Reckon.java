@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import reckon.api.ApiJson;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** Calls bin/reckon as a user's script would. */

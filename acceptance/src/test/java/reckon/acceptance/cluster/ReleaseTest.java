@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 
 @Execution(ExecutionMode.CONCURRENT)
 @ResourceLock("ReleaseTest")

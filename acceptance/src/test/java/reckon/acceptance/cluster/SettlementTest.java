@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.warehouse.Records;
 import tools.jackson.databind.JsonNode;
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.known.ExpectedToFail;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.plan.WarehouseMark;
 import reckon.warehouse.Logbook;
 import reckon.warehouse.Warehouse;

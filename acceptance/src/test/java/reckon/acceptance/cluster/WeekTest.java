@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.sql.Sql;
 
 /** Runs the SQL and the commands of docs/week.md as they stand. It only plays the depots, and checks the bills. */

@@ -11,7 +11,7 @@ import org.apache.commons.io.FileUtils;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.example.Night;
 import reckon.example.NightWriter;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.sql.Sql;
 
 /** The files that trials read, made once for all tests. */

@@ -11,8 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.local.Installation;
 import reckon.net.Address;
+import reckon.plan.Installation;
 
 /** One coordinator, worker or store. Each fault returns only once the system confirms that it has taken effect. */
 final class Node {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
 import reckon.acceptance.cluster.RunningCluster;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** The example settles one day alone. Each shipment's number says what happens to it over two nights. */

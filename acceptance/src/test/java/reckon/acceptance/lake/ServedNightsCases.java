@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 
 /** What Spark and pyiceberg read through the catalog is compared with the files of the runs that should be there. */
 abstract class ServedNightsCases {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import reckon.acceptance.planner.InProcess;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
 

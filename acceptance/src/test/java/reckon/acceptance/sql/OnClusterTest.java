@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import tools.jackson.databind.JsonNode;
 
 /** TPC-H, and the mistakes with plans and keys that other engines have made, on real processes. */

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 import reckon.plan.ReckonException;
 import reckon.sql.Databases;
 import reckon.sql.Sql;

@@ -3,7 +3,7 @@ package reckon.example;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import reckon.local.Installation;
+import reckon.plan.Installation;
 
 /** The settlement pipeline and its variants. */
 public final class Settlement {

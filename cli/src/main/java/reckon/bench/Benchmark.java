@@ -1,4 +1,4 @@
-package reckon.example;
+package reckon.bench;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import reckon.api.ApiJson;
-import reckon.local.Installation;
 import reckon.local.LocalCluster;
 import reckon.local.NodeProcess;
+import reckon.plan.Installation;
 import reckon.plan.ReckonException;
 import tools.jackson.databind.JsonNode;
 

@@ -1,4 +1,4 @@
-package reckon.example;
+package reckon.bench;
 
 import java.io.IOException;
 import java.time.Duration;

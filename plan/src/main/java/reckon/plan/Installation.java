@@ -1,4 +1,4 @@
-package reckon.local;
+package reckon.plan;
 
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,0 +1,2 @@
+/** Times runs on a local cluster, with and without faults. */
+package reckon.bench;

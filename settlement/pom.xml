@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.reckon</groupId>
+    <artifactId>reckon</artifactId>
+    <version>0.9.0</version>
+  </parent>
+  <artifactId>reckon-settlement</artifactId>
+  <description>The settlement example's generator and audit</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.reckon</groupId>
+      <artifactId>reckon-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reckon</groupId>
+      <artifactId>reckon-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
