@@ -101,6 +101,8 @@ nearly all of the 28 edges durable, but never the largest, out of the scan. `kee
 came faster than the lineage could be redone: 25 kills and 66 s. Without that round, `keep` and `auto` both take 5.6 s.
 
 These runs came before two small changes: real syncs were not yet timed, and the second mistake below was not yet mended.
+With both, we ran the naive plan, which moves twenty times as much (`--gaps 15 -- --plan naive`; 44 kills, load 9 to 54). Stream took
+9.8 ± 1.4 s, keep 8.6 ± 1.1, durable 8.8 ± 0.6 and auto 7.8 ± 0.6, and their worst runs 19.9, 17.8, 13.0 and 12.0 s.
 
 ## Mistakes that the real runs showed
 
