@@ -43,10 +43,10 @@ import reckon.plan.night.InputRecord;
 import reckon.s3.LocalS3;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 

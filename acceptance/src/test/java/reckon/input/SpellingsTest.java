@@ -23,8 +23,8 @@ import reckon.plan.Pipeline;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.rewrite.ReadFields;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 
 /** An undeclared CSV column is refused exactly if it spells a number in two ways, however many others it has. */
 class SpellingsTest {

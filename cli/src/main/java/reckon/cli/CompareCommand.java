@@ -14,7 +14,7 @@ import reckon.local.TemporaryCluster;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 import reckon.s3.S3Store;
-import reckon.sql.OutputComparison;
+import reckon.sql.reference.OutputComparison;
 import reckon.warehouse.Warehouse;
 
 @Command(

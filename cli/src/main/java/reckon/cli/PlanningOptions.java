@@ -19,7 +19,7 @@ import reckon.input.LocalSite;
 import reckon.local.LocalCluster;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.PlanOptions;
-import reckon.sql.RejectTable;
+import reckon.sql.bind.RejectTable;
 import reckon.warehouse.Warehouse;
 
 /** What `run` and `explain` have in common. */

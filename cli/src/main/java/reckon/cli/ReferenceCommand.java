@@ -19,8 +19,8 @@ import reckon.plan.ReckonException;
 import reckon.plan.StagePlan;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.s3.S3Address;
-import reckon.sql.ReferenceRun;
-import reckon.sql.RejectTable;
+import reckon.sql.bind.RejectTable;
+import reckon.sql.reference.ReferenceRun;
 import reckon.warehouse.Warehouse;
 
 @Command(

@@ -43,12 +43,12 @@ import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.planner.rewrite.ReadFields;
 import reckon.s3.S3Address;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
 import reckon.sql.Databases;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.reference.ReferenceRun;
+import reckon.sql.write.SqlWriter;
 import reckon.task.SourceCopy;
 
 /**

@@ -14,7 +14,7 @@ import reckon.plan.Rel;
 import reckon.plan.Type;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** Seeded random rows, which DuckDB can be given too. The first column is the row's position. */
 public final class Table {

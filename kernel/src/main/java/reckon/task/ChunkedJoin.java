@@ -21,7 +21,7 @@ import reckon.plan.ReckonException;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKind;
 import reckon.plan.Type;
-import reckon.sql.MarkJoins;
+import reckon.sql.lower.MarkJoins;
 
 /**
  * The last resort of every join. All left rows meet one chunk of the right rows after another, and a bit for each

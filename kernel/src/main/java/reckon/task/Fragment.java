@@ -21,7 +21,7 @@ import reckon.plan.Statistic;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** One SQL query for a connected part of a step's operators, and the streams that it reads. */
 final class Fragment {

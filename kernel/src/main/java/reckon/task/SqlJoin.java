@@ -11,7 +11,7 @@ import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
 import reckon.plan.Rel.JoinKey;
-import reckon.sql.MarkJoins;
+import reckon.sql.lower.MarkJoins;
 
 /**
  * Runs any join in DuckDB, within the task's {@link JoinRoom}. If the right side does not fit, both sides are split by key

@@ -22,7 +22,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** Builds small stage plans by hand, and reads rows as DuckDB prints them. */
 final class Plans {

@@ -18,7 +18,7 @@ import reckon.plan.Type;
 import reckon.plan.Type.Kind;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** Our files must hold the schema, the rows and the ranges of those that DuckDB writes. */
 class TableFilesTest {

@@ -13,9 +13,9 @@ import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.Night;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
-import reckon.sql.Wording;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.script.Wording;
 
 /** Works out what earlier runs would have claimed, had they declared a pipeline's indexes. Its methods block. */
 record Adoption(PipelineRequest request, RunProfile profile) {

@@ -32,9 +32,9 @@ import reckon.plan.index.IndexUse;
 import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
-import reckon.sql.AdoptionSql;
-import reckon.sql.Declarations;
-import reckon.sql.Wording;
+import reckon.sql.index.AdoptionSql;
+import reckon.sql.index.Declarations;
+import reckon.sql.script.Wording;
 
 /** Carries out one {@code reckon index adopt}. It blocks. */
 final class AdoptionRequest {

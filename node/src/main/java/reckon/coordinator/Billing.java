@@ -14,7 +14,7 @@ import reckon.plan.index.UniqueIndex;
 import reckon.plan.night.InputRecord;
 import reckon.plan.night.Night;
 import reckon.planner.Planned;
-import reckon.sql.Wording;
+import reckon.sql.script.Wording;
 
 /** A planned request, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
 record Billing(PipelineRequest request, Pipeline pipeline, Planned planned) {

@@ -29,8 +29,8 @@ import reckon.plan.index.Amendment;
 import reckon.plan.index.Claims;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
-import reckon.sql.AdoptionSql;
-import reckon.sql.AdoptionSql.Keys;
+import reckon.sql.index.AdoptionSql;
+import reckon.sql.index.AdoptionSql.Keys;
 import tools.jackson.databind.node.ObjectNode;
 
 /**

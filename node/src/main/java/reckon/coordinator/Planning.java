@@ -29,9 +29,9 @@ import reckon.planner.rewrite.ReadFields;
 import reckon.planner.rewrite.ScanFilters;
 import reckon.sample.EarlySamples;
 import reckon.sample.SampledStatistics;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
-import reckon.sql.RejectTable;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.bind.RejectTable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A request with its SQL bound and its input pinned, ready to be planned. */

@@ -14,7 +14,7 @@ import reckon.input.Parallel;
 import reckon.plan.Lists;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
-import reckon.sql.Wording;
+import reckon.sql.script.Wording;
 
 /**
  * Takes samples while the rest of a pipeline is still being bound. Which fields it reads is known only afterwards, so

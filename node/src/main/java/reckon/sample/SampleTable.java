@@ -24,7 +24,7 @@ import reckon.plan.Source;
 import reckon.plan.Type;
 import reckon.sql.Databases;
 import reckon.sql.Sql;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** One source's sample in DuckDB, and the value of each expression on each of its rows, in their order. */
 final class SampleTable {

@@ -8,8 +8,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import reckon.plan.ReckonException;
-import reckon.sql.OutputComparison;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.OutputComparison;
+import reckon.sql.reference.ReferenceRun;
 
 /** A night on disk with its pipeline and its reference output. Each is made once and then kept in the folder. */
 public record PreparedNight(Path pipeline, Path input, Path expected, Map<String, String> variables) {

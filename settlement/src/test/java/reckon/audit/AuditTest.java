@@ -32,8 +32,8 @@ import reckon.example.NightWriter.Format;
 import reckon.example.Settlement;
 import reckon.plan.Receipt.Numbers;
 import reckon.sql.Databases;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.reference.ReferenceRun;
 
 class AuditTest {
     private static final Night NIGHT = new Night(200_000, 1, LocalDate.parse(Night.USUAL_DAY));

@@ -12,6 +12,17 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBDriver;
 import org.jspecify.annotations.Nullable;
+import reckon.sql.bind.Checks;
+import reckon.sql.cast.CastApi;
+import reckon.sql.cast.NanosecondCasts;
+import reckon.sql.cast.TimeGuards;
+import reckon.sql.cast.WholeText;
+import reckon.sql.cast.WrittenCasts;
+import reckon.sql.dialect.ReleasedCalls;
+import reckon.sql.dialect.ReleasedFunctions;
+import reckon.sql.lower.LongLists;
+import reckon.sql.script.Limits;
+import reckon.sql.write.SqlWriter;
 
 /** Opens in-memory DuckDB databases that can touch only the folders that they are given. */
 public final class Databases {

@@ -5,44 +5,44 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Reads the JSON in which DuckDB describes queries. It leaves out fields that have their default value. */
-final class Nodes {
+public final class Nodes {
     private Nodes() {}
 
-    static String text(JsonNode node, String field) {
+    public static String text(JsonNode node, String field) {
         JsonNode value = node.path(field);
         return value.isString() ? value.stringValue() : "";
     }
 
-    static boolean flag(JsonNode node, String field) {
+    public static boolean flag(JsonNode node, String field) {
         return node.path(field).asBoolean(false);
     }
 
-    static String type(JsonNode node) {
+    public static String type(JsonNode node) {
         return text(node, "type");
     }
 
     /** The name of the scalar, aggregate or table function that the node calls, or empty. */
-    static String function(JsonNode node) {
+    public static String function(JsonNode node) {
         JsonNode path = node.path("qname").path("path");
         return path.isEmpty() ? "" : path.get(path.size() - 1).asString();
     }
 
-    static JsonNode child(JsonNode node, int index) {
+    public static JsonNode child(JsonNode node, int index) {
         return node.path("children").path(index);
     }
 
-    static List<JsonNode> list(JsonNode node, String field) {
+    public static List<JsonNode> list(JsonNode node, String field) {
         return node.path(field).valueStream().toList();
     }
 
     /** Equal for a node of a plan and the node of the syntax tree that it was made from. */
-    static String position(JsonNode node) {
+    public static String position(JsonNode node) {
         return node.path("query_location") + "+"
                 + node.path("query_location_length").asInt(0);
     }
 
     /** Every object in the tree, parents first. */
-    static List<JsonNode> all(JsonNode root) {
+    public static List<JsonNode> all(JsonNode root) {
         List<JsonNode> objects = new ArrayList<>();
         collect(root, objects);
         return objects;

@@ -4,6 +4,7 @@ import java.util.List;
 import reckon.plan.Column;
 import reckon.plan.Lists;
 import reckon.plan.Type;
+import reckon.sql.write.ExprWriter;
 
 /** The types in which outputs are stored. Each holds its values exactly, in Parquet and as DuckDB writes it. */
 public final class PublishedTypes {

@@ -14,6 +14,9 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import reckon.plan.PlanningThread;
+import reckon.sql.cast.StrictCasts;
+import reckon.sql.cast.TimeGuards;
+import reckon.sql.script.Limits;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
@@ -24,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param querySeconds how long a query for values may run; 0 for as long as it takes
  */
-record Session(Connection connection, int querySeconds) implements AutoCloseable {
+public record Session(Connection connection, int querySeconds) implements AutoCloseable {
     private static final long MEMORY_BYTES = 512L << 20;
     private static final IdleDatabases IDLE = new IdleDatabases();
     private static final IdleDatabases IDLE_STRICT = new IdleDatabases(StrictCasts::register);
@@ -39,7 +42,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
                     .build())
             .build();
 
-    Session(Connection connection) {
+    public Session(Connection connection) {
         this(connection, 0);
     }
 
@@ -47,12 +50,12 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
      * Does the work on a new connection to an empty database that can touch no file. The work must create only
      * temporary objects, which end with the connection, since the database is kept for the next call.
      */
-    static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
+    public static <T> T withEmptyDatabase(String timeZone, Function<Session, T> work) {
         return borrow(IDLE, timeZone, work);
     }
 
     /** The same on a database with {@link StrictCasts}, for which this session converts. It must be in that zone. */
-    <T> T withStrictDatabase(String timeZone, Function<Session, T> work) {
+    public <T> T withStrictDatabase(String timeZone, Function<Session, T> work) {
         return StrictCasts.during(this, () -> borrow(IDLE_STRICT, timeZone, work));
     }
 
@@ -72,7 +75,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
         return session;
     }
 
-    void execute(String sql) {
+    public void execute(String sql) {
         try {
             Databases.execute(connection, sql);
         } catch (SQLException e) {
@@ -80,13 +83,13 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
         }
     }
 
-    void setVariables(Map<String, String> variables) {
+    public void setVariables(Map<String, String> variables) {
         variables.forEach((name, value) ->
                 execute("SET VARIABLE " + Sql.identifier(name) + " = CAST(" + Sql.literal(value) + " AS VARCHAR)"));
     }
 
     /** The first column of every row, as text. */
-    List<@Nullable String> column(String sql) {
+    public List<@Nullable String> column(String sql) {
         try (Statement statement = connection.createStatement()) {
             statement.setQueryTimeout(querySeconds);
             PlanningThread.whenAbandoned(() -> cancel(statement));
@@ -112,18 +115,17 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
         }
     }
 
-    @Nullable
-    String evaluate(String expression) {
+    public @Nullable String evaluate(String expression) {
         return column("SELECT CAST((" + expression + "\n) AS VARCHAR)").getFirst();
     }
 
     /** The bound, typed and decorrelated plan of a query that starts at this line of the file. */
-    JsonNode plan(String query, int line) {
+    public JsonNode plan(String query, int line) {
         return serialized("json_serialize_plan(" + Sql.literal(query) + ", optimize := false)", query, line)
                 .at("/plans/0");
     }
 
-    JsonNode syntaxTree(String query, int line) {
+    public JsonNode syntaxTree(String query, int line) {
         return serialized("json_serialize_sql(" + Sql.literal(query) + ")", query, line);
     }
 
@@ -151,7 +153,7 @@ record Session(Connection connection, int querySeconds) implements AutoCloseable
     }
 
     /** DuckDB counts positions in bytes. */
-    static String before(String text, int position) {
+    public static String before(String text, int position) {
         byte[] bytes = text.getBytes(UTF_8);
         return new String(bytes, 0, Math.clamp(position, 0, bytes.length), UTF_8);
     }

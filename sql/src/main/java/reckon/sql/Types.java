@@ -8,6 +8,9 @@ import reckon.plan.Lists;
 import reckon.plan.ReckonException;
 import reckon.plan.Type;
 import reckon.plan.Type.Kind;
+import reckon.sql.lower.Untranslatable;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Lexer;
 import tools.jackson.databind.JsonNode;
 
 /** Reads DuckDB's types. JSON is a VARCHAR, a TUPLE is a STRUCT, and the type of a bare NULL is INTEGER. */
@@ -28,11 +31,11 @@ public final class Types {
     }
 
     /** The type of a bound expression. */
-    static Type of(JsonNode expression) {
+    public static Type of(JsonNode expression) {
         return read(declared(expression));
     }
 
-    static boolean isTuple(Type type) {
+    public static boolean isTuple(Type type) {
         return type.kind() == Kind.STRUCT && type.sql().startsWith("TUPLE");
     }
 
@@ -62,22 +65,22 @@ public final class Types {
         };
     }
 
-    static Type tuple(List<Type> fields) {
+    public static Type tuple(List<Type> fields) {
         return new Type(Kind.STRUCT, "TUPLE(" + Sql.commas(fields, Type::sql) + ")", 0, 0, fields);
     }
 
-    static JsonNode declared(JsonNode expression) {
+    public static JsonNode declared(JsonNode expression) {
         return expression.has("return_type")
                 ? expression.path("return_type")
                 : expression.path("value").path("type");
     }
 
-    static Type read(JsonNode type) {
+    public static Type read(JsonNode type) {
         return read(type, Type.INTEGER);
     }
 
     /** For the binder's own tables, where a column of bare NULLs must still go with any type. */
-    static String spelling(JsonNode type) {
+    public static String spelling(JsonNode type) {
         return read(type, UNTYPED_NULL).sql();
     }
 
@@ -140,7 +143,7 @@ public final class Types {
     }
 
     /** DuckDB's names for the expression's type and all types within it, outer ones first. */
-    static List<String> idsIn(JsonNode expression) {
+    public static List<String> idsIn(JsonNode expression) {
         return Nodes.all(declared(expression)).stream()
                 .filter(type -> type.has("id"))
                 .map(type -> Nodes.text(type, "id"))

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import reckon.plan.index.UniqueIndex;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 
 class IndexOfVariablesTest {
     private static final String SQL = """

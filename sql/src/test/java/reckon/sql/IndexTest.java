@@ -23,6 +23,9 @@ import reckon.plan.index.IndexHistory.Held;
 import reckon.plan.index.IndexHistory.Waivers;
 import reckon.plan.index.KeyColumn;
 import reckon.plan.index.UniqueIndex;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.bind.BinderTest;
 
 class IndexTest {
     private static final String OUTPUT = "CREATE TABLE Billed AS FROM 'x.csv';\n";

@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 
 /** Two small tables with NULLs, repeats and nested values: {@code l} with a unique {@code id}, and {@code r}. */
-final class SampleTables {
+public final class SampleTables {
     private SampleTables() {}
 
-    static Workbench in(Path folder) throws SQLException {
+    public static Workbench in(Path folder) throws SQLException {
         Workbench bench = new Workbench(folder);
         bench.write("l.parquet", resource("tables/l.sql"));
         bench.write("r.parquet", resource("tables/r.sql"));
@@ -29,7 +29,7 @@ final class SampleTables {
     }
 
     /** A bare query becomes the output. */
-    static String pipeline(String sql) {
+    public static String pipeline(String sql) {
         return "CREATE VIEW l AS FROM read_parquet('l.parquet'); CREATE VIEW r AS FROM read_parquet('r.parquet');\n"
                 + (sql.startsWith("CREATE") ? sql : "CREATE TABLE result AS " + sql);
     }

@@ -19,10 +19,13 @@ import reckon.plan.Pipeline;
 import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.SourceSpec;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.write.SqlWriter;
 
 /** Binds pipelines over a folder, and runs them both as written and as written back from their plans. */
-final class Workbench implements AutoCloseable {
-    static final BindSettings SETTINGS = new BindSettings(
+public final class Workbench implements AutoCloseable {
+    public static final BindSettings SETTINGS = new BindSettings(
             Map.of("day", "2027-01-04", "odd", "it's; --"), Instant.parse("2027-01-04T23:30:00Z"), "UTC");
 
     private final Path folder;
@@ -47,7 +50,7 @@ final class Workbench implements AutoCloseable {
                 "COPY (" + query + ") TO " + Sql.literal(folder.resolve(path).toString()));
     }
 
-    Pipeline bind(String sql) {
+    public Pipeline bind(String sql) {
         Pipeline pipeline = Binder.bind("test.sql", sql, SETTINGS, this::resolve);
         pipeline.steps().forEach(step -> PlanChecker.check(step.body(), pipeline));
         assertThat(Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(pipeline), Pipeline.class))
@@ -76,7 +79,7 @@ final class Workbench implements AutoCloseable {
     }
 
     /** The rows of the last step, as text. */
-    List<String> run(String sql) {
+    public List<String> run(String sql) {
         Pipeline pipeline = bind(sql);
         run(pipeline, planned);
         List<String> rows = rows(planned, output(pipeline.steps().getLast()));
@@ -84,7 +87,7 @@ final class Workbench implements AutoCloseable {
     }
 
     /** A line of names and types, then the sorted rows. */
-    static List<String> rows(Session session, String table) {
+    public static List<String> rows(Session session, String table) {
         List<String> rows = new ArrayList<>();
         rows.add(String.valueOf(
                         session.column("SELECT column_name || ' ' || column_type FROM (DESCRIBE FROM " + table + ")"))
@@ -153,7 +156,7 @@ final class Workbench implements AutoCloseable {
                         .collect(Collectors.joining()) + ")";
     }
 
-    Source resolve(SourceSpec spec) {
+    public Source resolve(SourceSpec spec) {
         List<String> names = stock.column("SELECT column_name FROM (DESCRIBE FROM " + read(spec) + ")");
         List<String> types = stock.column("SELECT column_type FROM (DESCRIBE FROM " + read(spec) + ")");
         List<Source.Field> fields = IntStream.range(0, names.size())
@@ -162,7 +165,7 @@ final class Workbench implements AutoCloseable {
         return new Source(spec, fields, List.of(), new TreeMap<>());
     }
 
-    static List<Rel> operators(Pipeline pipeline) {
+    public static List<Rel> operators(Pipeline pipeline) {
         return pipeline.steps().stream()
                 .flatMap(step -> step.body().operators())
                 .toList();

@@ -23,7 +23,7 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.Type;
 import reckon.plan.WindowCall;
-import reckon.sql.OrderedTexts;
+import reckon.sql.bind.OrderedTexts;
 
 /**
  * Refuses a pipeline that orders numbers or dates which were detected as text, where 9 is more than 10, or looks for

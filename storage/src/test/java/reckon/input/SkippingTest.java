@@ -19,7 +19,7 @@ import reckon.plan.Expr;
 import reckon.plan.Expr.Comparison;
 import reckon.plan.Source;
 import reckon.plan.Type;
-import reckon.sql.SqlWriter;
+import reckon.sql.write.SqlWriter;
 
 /** Row groups whose bounds rule out a filter are not read, and the result is that of stock DuckDB. */
 class SkippingTest extends InputFixture {

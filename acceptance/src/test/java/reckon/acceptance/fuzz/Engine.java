@@ -15,8 +15,8 @@ import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.sample.SampledStatistics;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 import reckon.task.LocalExecution;
 import reckon.task.MemorySplit;
 

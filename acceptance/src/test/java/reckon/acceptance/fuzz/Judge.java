@@ -18,9 +18,9 @@ import reckon.input.Catalog;
 import reckon.input.LocalSite;
 import reckon.plan.ReckonException;
 import reckon.sql.Databases;
-import reckon.sql.OutputComparison;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.reference.OutputComparison;
+import reckon.sql.reference.ReferenceRun;
 
 /** Judges pipelines on one dataset. */
 final class Judge implements AutoCloseable {

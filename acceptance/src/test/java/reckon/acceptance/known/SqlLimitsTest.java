@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.ReckonException;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.ReferenceRun;
 
 /** SQL that is refused or fails without need. */
 class SqlLimitsTest {

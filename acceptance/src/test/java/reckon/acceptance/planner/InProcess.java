@@ -31,12 +31,12 @@ import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
 import reckon.planner.rewrite.ReadFields;
 import reckon.sample.SampledStatistics;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
 import reckon.sql.Databases;
-import reckon.sql.OutputComparison;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.reference.OutputComparison;
+import reckon.sql.reference.ReferenceRun;
 import reckon.task.LocalExecution;
 import reckon.task.MemorySplit;
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.planner.InProcess;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.ReferenceRun;
 
 /** No check passes in silence, on the engine or in the reference run. */
 @Execution(ExecutionMode.CONCURRENT)

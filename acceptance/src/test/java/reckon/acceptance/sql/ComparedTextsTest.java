@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.Reckon;
 import reckon.acceptance.planner.InProcess;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.ReferenceRun;
 
 /** A text that is compared with a number or a date fits exactly or fails, wherever the comparison stands. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -19,7 +19,7 @@ import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Lists;
 import reckon.plan.Rel;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.ReferenceRun;
 
 /**
  * SQL that DuckDB gets wrong. The expected rows were worked out from the input, without DuckDB. Each query is planned, runs

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Type;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.reference.ReferenceRun;
 import reckon.testing.Tool;
 
 /** A value of every type is published, after a NULL, and read back by DuckDB, pyarrow and Spark. */

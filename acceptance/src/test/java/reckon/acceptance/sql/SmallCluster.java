@@ -14,9 +14,9 @@ import reckon.api.PipelineRequest;
 import reckon.client.Client;
 import reckon.local.Layout;
 import reckon.local.LocalCluster;
-import reckon.sql.OutputComparison;
-import reckon.sql.ReferenceRun;
 import reckon.sql.Sql;
+import reckon.sql.reference.OutputComparison;
+import reckon.sql.reference.ReferenceRun;
 import tools.jackson.databind.JsonNode;
 
 /** Three real workers with little memory, each in another time zone. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.cluster.RunningCluster;
 import reckon.acceptance.planner.InProcess;
-import reckon.sql.ReferenceRun;
+import reckon.sql.reference.ReferenceRun;
 
 /** A cast reads all of a text or fails, wherever it stands. */
 @Execution(ExecutionMode.CONCURRENT)

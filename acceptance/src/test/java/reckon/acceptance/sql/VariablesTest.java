@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import reckon.acceptance.planner.InProcess;
 import reckon.plan.Pipeline;
-import reckon.sql.BindSettings;
-import reckon.sql.Binder;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
 
 /** A run's variables and its clock mean the same in every statement. */
 class VariablesTest {

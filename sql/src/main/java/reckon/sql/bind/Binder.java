@@ -1,0 +1,112 @@
+package reckon.sql.bind;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.index.UniqueIndex;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.index.ClaimedKeys;
+import reckon.sql.script.Definition;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Script;
+
+/** Turns a pipeline file into a typed plan. DuckDB parses and binds; it sees no file and no row. */
+public final class Binder {
+
+    private Binder() {}
+
+    /**
+     * @param sources pins the files of a source. It is called once for each distinct one, on another thread, while this
+     *     call waits.
+     * @throws ReckonException that names the file, the line and the cause
+     */
+    public static Pipeline bind(
+            String fileName, String sql, BindSettings settings, Function<SourceSpec, Source> sources) {
+        return bind(fileName, sql, settings, _ -> {}, sources);
+    }
+
+    /** @param foresee is told first of the sources that are known without binding, which most are */
+    public static Pipeline bind(
+            String fileName,
+            String sql,
+            BindSettings settings,
+            Consumer<List<SourceSpec>> foresee,
+            Function<SourceSpec, Source> sources) {
+        return PlanningThread.call(() -> bindHere(fileName, () -> Script.parse(sql), settings, foresee, sources));
+    }
+
+    /**
+     * Binds one index with constant keys again, for other variables. Empty if it reads none, one that is not set, or one
+     * that gives no key.
+     */
+    public static Optional<UniqueIndex> indexOfVariables(String sql, String index, BindSettings settings) {
+        List<Definition> needed = new ArrayList<>();
+        for (Definition definition : Script.parse(sql).reversed()) {
+            if (definition.kind() == Definition.Kind.INDEX
+                    ? definition.key().equals(index)
+                    : Definition.mentionedIn(needed).contains(definition.key())) {
+                needed.addFirst(definition);
+            }
+        }
+        // The part may have no output of its own, which a pipeline needs.
+        needed.add(Definition.check(Fragment.of("SELECT 1")));
+        try {
+            Pipeline part = PlanningThread.call(() -> bindHere(index, () -> needed, settings, _ -> {}, _ -> {
+                throw new Refusal("it reads a file");
+            }));
+            return part.indexes().stream()
+                    .findFirst()
+                    .filter(found -> found.constantKeys() != null
+                            && Definition.mentionedIn(needed).contains("getvariable"));
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.USAGE && e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static Pipeline bindHere(
+            String fileName,
+            Supplier<List<Definition>> script,
+            BindSettings settings,
+            Consumer<List<SourceSpec>> foresee,
+            Function<SourceSpec, Source> sources) {
+        try {
+            List<Definition> written = script.get();
+            List<Definition> definitions = ClaimedKeys.expand(written, settings.histories());
+            return Session.withEmptyDatabase(
+                    settings.timeZone(),
+                    plain -> plain.withStrictDatabase(settings.timeZone(), session -> {
+                        StatementBinder binder = new StatementBinder(session, plain, settings, sources, definitions);
+                        foresee.accept(definitions.stream()
+                                .flatMap(binder::evidentSources)
+                                .toList());
+                        definitions.forEach(definition -> bind(binder, definition, fileName));
+                        return binder.pipeline(ClaimedKeys.namesIn(written));
+                    }));
+        } catch (Refusal refusal) {
+            throw refusal.in(fileName, 1);
+        }
+    }
+
+    private static void bind(StatementBinder binder, Definition definition, String fileName) {
+        PlanningThread.checkpoint();
+        try {
+            binder.bind(definition);
+        } catch (Refusal refusal) {
+            throw refusal.in(fileName, definition.line());
+        } catch (ReckonException e) {
+            throw new ReckonException(e.kind(), fileName + ":" + definition.line() + ": " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package reckon.sql.bind;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import reckon.plan.Rel;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.sql.Session;
+import reckon.sql.Sql;
+import reckon.sql.lower.Relation;
+
+/**
+ * The sources and statements that a query can read. Each has an empty stand-in table in the binder's database: DuckDB
+ * cannot serialise read_parquet, and would inline a view at each use.
+ */
+final class Tables {
+    private final Session session;
+    private final Context context;
+    private final Function<SourceSpec, Source> resolver;
+    private final List<SourceSpec> specs = new ArrayList<>();
+    private final List<Source> sources = new ArrayList<>();
+    private final Map<String, Supplier<Relation>> readers = new HashMap<>();
+
+    Tables(Session session, Context context, Function<SourceSpec, Source> resolver) {
+        this.session = session;
+        this.context = context;
+        this.resolver = resolver;
+    }
+
+    List<Source> sources() {
+        return List.copyOf(sources);
+    }
+
+    Source source(SourceSpec spec) {
+        if (!specs.contains(spec)) {
+            Source source = resolver.apply(spec);
+            int index = sources.size();
+            specs.add(spec);
+            sources.add(source);
+            define(
+                    standIn(spec),
+                    source.fields().stream()
+                            .map(field -> Sql.identifier(field.name()) + " "
+                                    + field.type().sql())
+                            .toList(),
+                    () -> Relation.of(new Rel.Scan(
+                            index,
+                            source.fields().stream()
+                                    .map(field -> context.columns().create(field.name(), field.type()))
+                                    .toList())));
+        }
+        return sources.get(specs.indexOf(spec));
+    }
+
+    String standIn(SourceSpec spec) {
+        return "input files " + (specs.indexOf(spec) + 1);
+    }
+
+    /** @param columns each with its name and type, as in CREATE TABLE */
+    void define(String name, List<String> columns, Supplier<Relation> reader) {
+        session.execute(
+                "CREATE OR REPLACE TEMP TABLE " + Sql.identifier(name) + " (" + String.join(", ", columns) + ")");
+        readers.put(name.toLowerCase(Locale.ROOT), reader);
+    }
+
+    /** All its columns, under new ids. */
+    Relation read(String name) {
+        return Objects.requireNonNull(readers.get(name.toLowerCase(Locale.ROOT)), name)
+                .get();
+    }
+}

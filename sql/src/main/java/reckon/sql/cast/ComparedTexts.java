@@ -1,0 +1,206 @@
+package reckon.sql.cast;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.plan.Expr;
+import reckon.plan.Lists;
+import reckon.plan.Type;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.Sql;
+import reckon.sql.Types;
+import reckon.sql.bind.Context;
+import reckon.sql.lower.Untranslatable;
+import reckon.sql.script.Definition;
+import reckon.sql.write.SqlWriter;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A text that is compared with a number or a date gets that type, so that 2.60 would equal 3, and noon its day. So
+ * does the default of {@code lag}. Such a cast must drop nothing. Only one that is written out may.
+ */
+public final class ComparedTexts {
+    private static final String MARK = "must not round";
+    private static final String PARAMETER = "compared text";
+    static final String COMPLAINT = ", which cannot hold all of it; cast it to the type that is meant) ";
+
+    private static final Pattern SEARCHES = Pattern.compile(
+            "contains|(list|array|map)_(contains|has|position|indexof)|map_extract(_value)?|element_at");
+
+    private final Session session;
+    private final Context context;
+    private final ExplicitCasts explicit;
+
+    /** @param session binds the user's SQL */
+    public ComparedTexts(Session session, Context context) {
+        this.session = session;
+        this.context = context;
+        this.explicit = new ExplicitCasts(session);
+    }
+
+    public void define(Definition macro, String statement) {
+        explicit.define(macro, statement);
+    }
+
+    /** The syntax trees of a query, of all macros, and of its calls of them. */
+    public List<JsonNode> treesFor(String query) {
+        JsonNode tree = session.syntaxTree(query, 0);
+        return Lists.join(List.of(tree), explicit.calls().bodiesFor(tree));
+    }
+
+    /** Marks those casts in the query's plan, and refuses the ones that DuckDB may have computed already. */
+    public void guard(JsonNode plan, String query) {
+        JsonNode tree = session.syntaxTree(query, 0);
+        mark(plan, tree);
+        FoldedComparisons.in(session, tree, explicit.macros()).forEach(this::checkConstant);
+    }
+
+    /**
+     * For SQL that runs as it is written: the query with a guard around the operand of each marked cast. Empty if one of
+     * them has no place in its text, as with {@code USING} or in a macro.
+     */
+    public Optional<String> withGuards(String query) {
+        try {
+            JsonNode tree = session.syntaxTree(query, 0);
+            Map<String, String> guards = new HashMap<>();
+            unguarded(query).forEach(cast -> {
+                Expr text = new Expr.Template(
+                        List.of(Sql.identifier(PARAMETER)), List.of(), Types.of(Nodes.child(cast, 0)));
+                String guard = SqlWriter.expression(guarded(text, Types.of(cast)), 0);
+                guards.put(Nodes.position(cast), Types.of(cast).isExact() ? "\"all digits\"(" + guard + ")" : guard);
+            });
+            // A macro may use its argument as a text too.
+            Nodes.all(tree).stream()
+                    .filter(node -> explicit.macros().contains(Nodes.text(node, "function_name")))
+                    .flatMap(call -> Nodes.all(call.path("arguments")).stream())
+                    .forEach(part -> guards.remove(Nodes.position(part)));
+            return Optional.of(WrittenCasts.through(query, tree, Sql.identifier(PARAMETER), guards))
+                    .filter(guarded -> unguarded(guarded).findAny().isEmpty());
+        } catch (Refusal | Untranslatable _) {
+            return Optional.empty();
+        }
+    }
+
+    private Stream<JsonNode> unguarded(String query) {
+        JsonNode plan = session.plan(query, 0);
+        mark(plan, session.syntaxTree(query, 0));
+        return unproven(plan, context)
+                .filter(cast -> Nodes.all(cast).stream()
+                        .noneMatch(part -> Nodes.text(part, "value").contains(COMPLAINT)));
+    }
+
+    /** {@link CutConstants} has the casts of a bare string. */
+    private void mark(JsonNode plan, JsonNode tree) {
+        Predicate<JsonNode> isWritten = explicit.in(tree);
+        Nodes.all(plan).stream()
+                .flatMap(node -> converted(node).stream())
+                .filter(side -> Nodes.type(side).equals("OPERATOR_CAST")
+                        && Nodes.text(Types.declared(side), "id").matches("DATE|" + CutConstants.EXACT_TYPES)
+                        && Nodes.text(Types.declared(Nodes.child(side, 0)), "id")
+                                .matches("VARCHAR|ENUM")
+                        && !CutConstants.isOfBareString(side)
+                        && !isWritten.test(side))
+                .forEach(cast -> ((ObjectNode) cast).put(MARK, true));
+    }
+
+    public static boolean anyMarkedIn(JsonNode plan) {
+        return Nodes.all(plan).stream().anyMatch(ComparedTexts::isMarked);
+    }
+
+    public static boolean isMarked(JsonNode node) {
+        return node.has(MARK);
+    }
+
+    /** The operands that DuckDB converts unasked even if they are texts and no bare strings. */
+    private static List<JsonNode> converted(JsonNode node) {
+        if (Nodes.text(node, "expression_class").equals("BOUND_WINDOW")) {
+            List<JsonNode> offsets = List.of(node.path("start_expr"), node.path("end_expr"));
+            boolean hasDefault = Nodes.type(node).matches("WINDOW_(LAG|LEAD)");
+            return hasDefault ? List.of(Nodes.child(node, 2)) : offsets;
+        }
+        if (Nodes.type(node).equals("LOGICAL_RECURSIVE_CTE")) {
+            return Nodes.list(Nodes.child(node, 1), "expressions");
+        }
+        return Nodes.function(node).matches("(list|array)_resize") ? Nodes.list(node, "children") : sides(node);
+    }
+
+    /** What the node compares, if anything. */
+    static List<JsonNode> sides(JsonNode node) {
+        if (node.has("comparison")) {
+            return List.of(node.path("left"), node.path("right"));
+        }
+        return Nodes.type(node).startsWith("COMPARE_") || searches(Nodes.function(node))
+                ? Nodes.list(node, "children")
+                : List.of();
+    }
+
+    static boolean searches(String function) {
+        return SEARCHES.matcher(function).matches();
+    }
+
+    /** The marked casts of a plan that are not of a constant that fits. */
+    public static Stream<JsonNode> unproven(JsonNode plan, Context context) {
+        return Nodes.all(plan).stream().filter(ComparedTexts::isMarked).filter(cast -> {
+            try {
+                return Nodes.all(cast).stream()
+                                .anyMatch(part -> Nodes.type(part).endsWith("_REF"))
+                        || !(context.reader(List.of()).read(cast) instanceof Expr.Literal);
+            } catch (Untranslatable _) {
+                return true;
+            }
+        });
+    }
+
+    private void checkConstant(String comparison) {
+        JsonNode plan;
+        try {
+            plan = session.plan(comparison, 0);
+        } catch (Refusal _) {
+            // It is a table macro's call, or stands in a CTE that is never bound.
+            return;
+        }
+        CutConstants.check(plan);
+        mark(plan, session.syntaxTree(comparison, 0));
+        if (unproven(plan, context).findAny().isPresent()) {
+            throw new Refusal("a text in " + comparison.substring("SELECT ".length())
+                    + " is read as a type which cannot hold all of it; cast it to the type that is meant");
+        }
+    }
+
+    /** The value, or if the type cannot hold all of it, a text on which its cast fails. */
+    public static Expr guarded(Expr value, Type type) {
+        boolean isJson = !value.type().equals(Type.VARCHAR);
+        Expr text = isJson ? Expr.call("json_extract_string", Type.VARCHAR, value, literal("$")) : value;
+        Expr complaint = Expr.call("||", Type.VARCHAR, literal("(compared as " + type + COMPLAINT), text);
+        return new Expr.Case(
+                List.of(type.kind() == Type.Kind.DATE ? matches(text, CutConstants.TIME_OF_DAY) : rounds(text, type)),
+                List.of(isJson ? Expr.call("to_json", value.type(), complaint) : complaint),
+                value);
+    }
+
+    /** A DOUBLE reads exponents, and the pattern the digits that a DOUBLE has no room for. */
+    private static Expr rounds(Expr text, Type type) {
+        Expr kept = new Expr.Cast(new Expr.Cast(text, type, true), Type.VARCHAR, false);
+        return Expr.or(List.of(
+                new Expr.Compare(
+                        Expr.Comparison.NOT_EQUAL,
+                        new Expr.Cast(text, Type.DOUBLE, true),
+                        new Expr.Cast(kept, Type.DOUBLE, true)),
+                matches(text, "\\.\\d{" + type.scale() + "}\\d*[1-9]\\d*\\s*$")));
+    }
+
+    private static Expr matches(Expr text, String pattern) {
+        return Expr.call("regexp_matches", Type.BOOLEAN, text, literal(pattern));
+    }
+
+    private static Expr literal(String text) {
+        return new Expr.Literal(Type.VARCHAR, text);
+    }
+}

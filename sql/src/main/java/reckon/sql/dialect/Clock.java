@@ -1,0 +1,108 @@
+package reckon.sql.dialect;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import reckon.sql.Nodes;
+import reckon.sql.Sql;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Token;
+import reckon.sql.write.SqlWriter;
+import tools.jackson.databind.JsonNode;
+
+/** The functions that read the clock, stopped at the run's admission. */
+public record Clock(Instant admitted) {
+    private static final Map<String, Kind> FUNCTIONS = Map.ofEntries(
+            Map.entry("now", Kind.TIMESTAMPTZ),
+            Map.entry("current_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("get_current_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("transaction_timestamp", Kind.TIMESTAMPTZ),
+            Map.entry("pg_conf_load_time", Kind.TIMESTAMPTZ),
+            Map.entry("pg_postmaster_start_time", Kind.TIMESTAMPTZ),
+            Map.entry("today", Kind.DATE),
+            Map.entry("current_date", Kind.DATE),
+            Map.entry("localtimestamp", Kind.TIMESTAMP),
+            Map.entry("current_localtimestamp", Kind.TIMESTAMP),
+            Map.entry("localtime", Kind.TIME),
+            Map.entry("current_localtime", Kind.TIME),
+            Map.entry("current_time", Kind.TIMETZ),
+            Map.entry("get_current_time", Kind.TIMETZ));
+    private static final Set<String> KEYWORDS =
+            Set.of("current_timestamp", "current_date", "current_time", "localtimestamp", "localtime");
+
+    public static boolean isRead(JsonNode call) {
+        String function = Nodes.function(call);
+        return FUNCTIONS.containsKey(function)
+                || (function.equals("age") && call.path("children").size() == 1);
+    }
+
+    public static boolean isMentioned(Fragment query) {
+        return query.tokens().stream()
+                .map(Token::name)
+                .anyMatch(name -> FUNCTIONS.containsKey(name) || name.equals("ago"));
+    }
+
+    /** Whether the statement writes this name as a keyword. A column of that name would hide the clock. */
+    public static boolean isKeywordIn(Fragment query, String name) {
+        return KEYWORDS.contains(name.toLowerCase(Locale.ROOT))
+                && query.tokens().stream().anyMatch(token -> token.is(name));
+    }
+
+    /** These hide DuckDB's functions, since it would bind {@code current_date - 1} to a constant from its own clock. */
+    public List<String> macros() {
+        return new TreeMap<>(FUNCTIONS)
+                .entrySet().stream()
+                        .map(function -> "CREATE TEMP MACRO " + Sql.identifier(function.getKey()) + "() AS "
+                                + SqlWriter.expression(as(function.getValue()), 0))
+                        .toList();
+    }
+
+    /** The value of a function without arguments, if it reads the clock. */
+    public Optional<Expr> value(String function) {
+        return Optional.ofNullable(FUNCTIONS.get(function)).map(this::as);
+    }
+
+    public Expr as(Kind kind) {
+        if (kind == Kind.TIMESTAMPTZ) {
+            String text = admitted.truncatedTo(ChronoUnit.MICROS).toString();
+            return new Expr.Cast(new Expr.Literal(Type.VARCHAR, text), Type.of(kind), false);
+        }
+        return new Expr.Cast(as(kind == Kind.TIME ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ), Type.of(kind), false);
+    }
+
+    /** Whether it has a call that {@link #edits} cannot replace. */
+    public static boolean hidesCallIn(Fragment query) {
+        return IntStream.range(0, query.size())
+                .anyMatch(index ->
+                        query.callAt(index).equals("ago") && query.at(index - 1).is("."));
+    }
+
+    /** Stops the clock in SQL that runs as text. */
+    public List<Fragment.Edit> edits(Fragment query) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int index = 0; index < query.size(); index++) {
+            Token token = query.at(index);
+            boolean called = query.at(index + 1).is("(") && query.at(index + 2).is(")");
+            Optional<Expr> value = value(token.name());
+            if (value.isPresent() && (called || (KEYWORDS.contains(token.name()) && token.is(token.name())))) {
+                edits.add(new Fragment.Edit(index, called ? index + 2 : index, SqlWriter.expression(value.get(), 0)));
+            } else if (query.callAt(index).equals("ago") && !query.at(index - 1).is(".")) {
+                int closing = query.closing(index + 1);
+                String now = SqlWriter.expression(as(Kind.TIMESTAMPTZ), 0);
+                edits.add(new Fragment.Edit(index, index + 1, "(" + now + " - CAST("));
+                edits.add(new Fragment.Edit(closing, closing, " AS INTERVAL))"));
+            }
+        }
+        return edits;
+    }
+}

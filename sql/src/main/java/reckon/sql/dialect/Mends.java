@@ -1,0 +1,121 @@
+package reckon.sql.dialect;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import reckon.plan.Lists;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.cast.WrittenCasts;
+import reckon.sql.script.Definition;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Token;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Keeps the known faults of DuckDB out of a pipeline. It edits the text of statements, so planned statements, those that
+ * run whole and the reference run all get the same.
+ *
+ * <p>A statement whose plan shows the form of a {@link Mend} is rewritten, with the macros that it calls, and bound again.
+ * If the form is still there, or the new text does not bind, the statement is refused.
+ */
+public final class Mends {
+    private final Session session;
+    private final Function<Definition, JsonNode> planner;
+    private final Consumer<Definition> definer;
+    private final List<Mend> mends;
+    private final Map<String, Definition> macros = new LinkedHashMap<>();
+
+    /**
+     * A statement, and the means to bind it with another text.
+     *
+     * @param texts its own, and those of the macros that it calls
+     */
+    record Query(Definition statement, List<Fragment> texts, Function<Definition, JsonNode> planner) {
+        Optional<JsonNode> planWith(String text) {
+            try {
+                return Optional.of(planner.apply(statement.withBody(text)));
+            } catch (Refusal _) {
+                return Optional.empty();
+            }
+        }
+    }
+
+    /**
+     * @param planner binds a statement in that session, or refuses it
+     * @param definer defines a macro there, or defines it anew
+     */
+    public Mends(Session session, Function<Definition, JsonNode> planner, Consumer<Definition> definer) {
+        this.session = session;
+        this.planner = planner;
+        this.definer = definer;
+        this.mends = List.of(
+                new GroupingKeys(),
+                new DistinctFields(),
+                new IntervalOrder(session, macros::containsKey),
+                new ZonedNanoseconds(session),
+                new MixedFormats(session),
+                new OrderedOffsets());
+    }
+
+    /** The statement or macro without the forms of which DuckDB loses a part before it has a plan. */
+    public Definition parsedWhole(Definition written) {
+        Definition parsed = written.withEdits(LostClauses.in(written.body(), session));
+        return parsed.withEdits(new OrderedMacros(session, macros, this::define).in(parsed));
+    }
+
+    public void define(Definition macro) {
+        definer.accept(macro);
+        macros.put(macro.key(), macro);
+    }
+
+    /** The statement as it must run, with the names of its plan's columns. */
+    public Definition mended(Definition written, JsonNode writtenPlan) {
+        Definition statement = written;
+        List<JsonNode> nodes = Nodes.all(writtenPlan);
+        List<Definition> called = calledBy(statement);
+        for (Mend mend : mends) {
+            List<Fragment> texts = Lists.map(Lists.join(List.of(statement), called), Definition::body);
+            Query query = new Query(statement, texts, planner);
+            if (mend.mayBeIn(query) && (nodes.stream().anyMatch(mend::isFaulty) || mend.hidesIn(query))) {
+                try {
+                    called.forEach(macro -> rewrite(macro, mend));
+                    statement = statement.with(writtenPlan, mend.rewritten(query));
+                    nodes = Nodes.all(planner.apply(statement));
+                } catch (Refusal _) {
+                    throw new Refusal(mend.refusal());
+                }
+                if (nodes.stream().anyMatch(mend::isFaulty)) {
+                    throw new Refusal(mend.refusal());
+                }
+                called = calledBy(statement);
+            }
+        }
+        return statement;
+    }
+
+    private void rewrite(Definition macro, Mend mend) {
+        String text = WrittenCasts.editedMacro(macro.body().text(), body -> mend.rewritten(Fragment.of(body)));
+        if (!Fragment.of(text).isSpeltAs(macro.body())) {
+            define(macro.withBody(text));
+        }
+    }
+
+    /** Also through other macros. */
+    private List<Definition> calledBy(Definition statement) {
+        Map<String, Definition> called = new LinkedHashMap<>();
+        List<Token> tokens = new ArrayList<>(statement.body().tokens());
+        for (int index = 0; index < tokens.size() && !macros.isEmpty(); index++) {
+            Definition macro = macros.get(tokens.get(index).name());
+            if (macro != null && called.put(macro.key(), macro) == null) {
+                tokens.addAll(macro.body().tokens());
+            }
+        }
+        return List.copyOf(called.values());
+    }
+}

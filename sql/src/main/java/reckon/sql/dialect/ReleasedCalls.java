@@ -1,0 +1,285 @@
+package reckon.sql.dialect;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.plan.Lists;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Sql;
+import reckon.sql.Types;
+import reckon.sql.bind.Restrictions;
+import reckon.sql.cast.WrittenCasts;
+import reckon.sql.script.Definition;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Token;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Rewrites the calls that DuckDB 2.0 computes otherwise than 1.5, and that no macro can hide because they are aggregates
+ * or take any number of arguments. It edits a statement's text, so the engine and the reference run get the same.
+ *
+ * <p>Between two DECIMALs of up to 18 digits, 1.5 adds a whole number of units to the first. DuckDB 2.0 does that only for
+ * wider ones, so it is given the units as such. For wider ones 1.5 cuts the quantile of DOUBLEs towards zero. We keep
+ * its rounding errors from costing a unit, and leave the result of 2.0 beyond 1e12 units.
+ *
+ * <p>A macro with such a call gets a rewritten twin, which a statement calls instead if its plan has a call that differs.
+ */
+public final class ReleasedCalls {
+    private static final String NARROW = "regexp_matches(typeof(%s), '^DECIMAL.(\\d|1[0-8]),\\d+.%s$')";
+    private static final String WIDE = "regexp_matches(typeof(%s), '^DECIMAL.(19|[23]\\d),(\\d|1[0-8])\\)%s$')";
+    private static final String SCALE = "coalesce(TRY_CAST(regexp_extract(typeof(%s), ',(\\d+)', 1) AS INTEGER), 0)";
+    private static final String OR_LIST = "(\\[\\])?";
+
+    /** Each branch must bind for a value of any type. */
+    private static final List<String> OF_UNITS = List.of(
+            """
+            CREATE MACRO "exact units"(x) AS CASE WHEN %s THEN CAST(CAST(x AS DECIMAL(38, 18)) \
+            * CAST('1' || repeat('0', %s) AS DECIMAL(19, 0))  AS DECIMAL(38, 0)) END""".formatted(NARROW.formatted("x", ""), SCALE.formatted("x")),
+            """
+            CREATE MACRO "rough units"(x) AS CASE WHEN %s THEN round(CAST(x AS DOUBLE) * power(10, %s)) END""".formatted(WIDE.formatted("x", ""), SCALE.formatted("x")),
+            """
+            CREATE MACRO "whole part"(rough) AS CASE WHEN abs(rough) < 1e12 THEN CAST(trunc(rough * (1 + 1e-15)) AS HUGEINT) END""",
+            """
+            CREATE MACRO "of units"(units, plain) AS \
+            CAST(units AS DECIMAL(20, 0)) * CAST(CAST(power(10, -%s) AS VARCHAR) AS DECIMAL(19, 18))""".formatted(SCALE.formatted("plain")),
+            """
+            CREATE MACRO "released quantile"(plain, exact, rough) AS CASE \
+            WHEN %s THEN cast_to_type("of units"(exact, plain), plain) \
+            WHEN %s THEN coalesce(cast_to_type("of units"("whole part"(CAST(rough AS DOUBLE)), plain), plain), plain) \
+            WHEN %s THEN coalesce(cast_to_type(list_transform(CAST(exact AS DECIMAL(38, 0)[]), \
+            lambda v: "of units"(v, plain)), plain), plain) \
+            WHEN %s THEN CASE WHEN list_max(list_transform(CAST(rough AS DOUBLE[]), lambda v: abs(v))) < 1e12 \
+            THEN cast_to_type(list_transform(CAST(rough AS DOUBLE[]), lambda v: "of units"("whole part"(v), plain)), plain) \
+            ELSE plain END ELSE plain END""".formatted(
+                            NARROW.formatted("plain", ""),
+                            WIDE.formatted("plain", ""),
+                            NARROW.formatted("plain", OR_LIST),
+                            WIDE.formatted("plain", OR_LIST)));
+
+    /** By the name that is written. */
+    private static final Map<String, String> IN_PLANS = Map.of(
+            "concat_ws",
+            "concat_ws",
+            "median",
+            "median",
+            "mad",
+            "mad",
+            "quantile_cont",
+            "quantile_cont",
+            "percentile_cont",
+            "quantile_cont",
+            "list_median",
+            "list_aggr",
+            "list_mad",
+            "list_aggr");
+
+    private static final Pattern LIST_AGGREGATE = Pattern.compile("(list|array)_aggr(egate)?|aggregate");
+
+    private static final String TWIN = " as released";
+
+    private static final Choice ALL = new Choice(Set.copyOf(IN_PLANS.values()), true);
+
+    /** What is called instead after a dot, where the start of the value is hard to tell. */
+    private static final List<String> AFTER_A_DOT =
+            List.of("median(x)", "mad(x)", "quantile_cont(x, q)", "list_median(x)", "list_mad(x)");
+
+    /** Every database has them. */
+    public static final List<String> MACROS = Lists.join(OF_UNITS, Lists.map(AFTER_A_DOT, ReleasedCalls::asMacro));
+
+    /** For each macro of the pipeline, whether it has a twin. */
+    private final Map<String, Boolean> macros = new HashMap<>();
+
+    /** @param define defines a macro, or refuses it */
+    public void defineWithTwin(Definition macro, Consumer<Definition> define) {
+        define.accept(macro);
+        macros.put(macro.key(), false);
+        String written = macro.body().text();
+        String text = WrittenCasts.editedMacro(written, body -> text(Fragment.of(body), ALL));
+        if (!text.equals(
+                WrittenCasts.editedMacro(written, body -> Fragment.of(body).text()))) {
+            try {
+                define.accept(macro.renamed(macro.key() + TWIN, text));
+                macros.put(macro.key(), true);
+            } catch (Refusal _) {
+                // As with a statement that does not bind once it is rewritten.
+            }
+        }
+    }
+
+    /** The statement as it must run, if that is another, best first. Each may not bind, as in a PIVOT. */
+    public Stream<Definition> rewritten(Definition statement, JsonNode plan) {
+        Set<String> functions = Nodes.all(plan).stream()
+                .filter(ReleasedCalls::differs)
+                .map(ReleasedCalls::functionOf)
+                .collect(Collectors.toSet());
+        return functions.isEmpty()
+                ? Stream.empty()
+                : Stream.of(true, false)
+                        .map(twins -> text(statement.body(), new Choice(functions, twins)))
+                        .distinct()
+                        .map(text -> statement.with(plan, text));
+    }
+
+    /** What is rewritten: these functions of plans, and perhaps the calls of macros. */
+    private record Choice(Set<String> functions, boolean twins) {}
+
+    private static String functionOf(JsonNode call) {
+        return LIST_AGGREGATE.matcher(Nodes.function(call)).matches() ? "list_aggr" : Nodes.function(call);
+    }
+
+    private static boolean differs(JsonNode call) {
+        List<String> types = Lists.map(Nodes.list(call, "children"), child -> Nodes.text(Types.declared(child), "id"));
+        return switch (functionOf(call)) {
+            case "list_aggr" -> Nodes.text(Types.declared(call), "id").equals("DECIMAL");
+            case "median", "quantile_cont", "mad" -> types.indexOf("DECIMAL") == 0;
+            case "concat_ws" -> types.contains("LIST");
+            default -> false;
+        };
+    }
+
+    private String text(Fragment sql, Choice choice) {
+        List<Fragment.Edit> edits = new ArrayList<>();
+        for (int index = 0; index < sql.size(); index++) {
+            String function = sql.callAt(index);
+            if (macros.containsKey(function)) {
+                // A macro that is called as a window function must have just one aggregate.
+                if (choice.twins
+                        && macros.get(function)
+                        && !Restrictions.hasColumnList(sql, index)
+                        && !sql.at(sql.closing(index + 1) + 1).is("over")) {
+                    edits.add(new Fragment.Edit(index, index, Sql.identifier(function + TWIN)));
+                }
+            } else if (choice.functions.contains(IN_PLANS.getOrDefault(meant(sql, index), ""))
+                    && !(sql.at(index + 2).is("null") && function.startsWith("list_"))
+                    && !Restrictions.hasColumnList(sql, index)
+                    && (followsValue(sql, index) || !sql.items(index + 1).isEmpty())) {
+                if (function.equals("concat_ws")) {
+                    edits.add(joinedTexts(sql, index, choice));
+                } else {
+                    edits.add(sql.at(index - 1).is(".") ? afterDot(sql, index, choice) : quantile(sql, index, choice));
+                }
+                index = edits.getLast().last();
+            }
+        }
+        return sql.text(edits);
+    }
+
+    /** The function that is called here. {@code list_aggregate(x, 'median')} is {@code list_median}. */
+    private static String meant(Fragment sql, int call) {
+        if (!LIST_AGGREGATE.matcher(sql.callAt(call)).matches()
+                || sql.items(call + 1).size() != (followsValue(sql, call) ? 1 : 2)) {
+            return sql.callAt(call);
+        }
+        Fragment name = sql.items(call + 1).getLast();
+        return name.size() == 1 ? "list_" + name.at(0).text().toLowerCase(Locale.ROOT) : "";
+    }
+
+    private static String asMacro(String call) {
+        Fragment sql = Fragment.of(call);
+        return "CREATE MACRO " + macroFor(sql.callAt(0))
+                + sql.slice(1, sql.size()).text() + " AS " + new ReleasedCalls().text(sql, ALL);
+    }
+
+    private static String macroFor(String function) {
+        return Sql.identifier("released " + function + " of");
+    }
+
+    /** As in {@code x.median()}, and not in {@code main.median(x)}. */
+    private static boolean followsValue(Fragment sql, int call) {
+        return sql.at(call - 1).is(".") && !sql.at(call - 2).name().matches("main|system");
+    }
+
+    /** Only a dotted name can stand before a call with a modifier, which a macro cannot take. */
+    private Fragment.Edit afterDot(Fragment sql, int call, Choice choice) {
+        int closing = sql.closing(call + 1);
+        int last = endOfCall(sql, call);
+        boolean isDistinct = sql.at(call + 2).name().matches("distinct|all");
+        boolean isOrdered = sql.slice(call, closing).tokens().stream().anyMatch(token -> token.is("order"));
+        if (followsValue(sql, call) && last == closing && !isDistinct && !isOrdered) {
+            String macro = macroFor(meant(sql, call));
+            return meant(sql, call).startsWith("list_")
+                    ? new Fragment.Edit(call, closing, macro + "()")
+                    : new Fragment.Edit(call, call, macro);
+        }
+        int first = call;
+        while (sql.at(first - 1).is(".")) {
+            first -= 2;
+            if (sql.at(first).name().isEmpty()) {
+                return new Fragment.Edit(call, call, sql.slice(call, call + 1).text());
+            }
+        }
+        int rest = call + (isDistinct ? 3 : 2);
+        boolean hasArgument = rest < closing && !sql.at(rest).is("order");
+        String value = followsValue(sql, call) ? sql.slice(first, call - 1).text() + (hasArgument ? "," : "") : "";
+        String plain = sql.slice(call, rest).text() + " " + value + " "
+                + sql.slice(rest, last + 1).text();
+        return new Fragment.Edit(first, last, text(Fragment.of(plain), choice));
+    }
+
+    /** The last token of the call and its clauses. */
+    private static int endOfCall(Fragment sql, int call) {
+        int last = sql.closing(call + 1);
+        last = sql.at(last + 1).is("within") ? sql.closing(last + 3) : last;
+        last = sql.at(last + 1).is("filter") && sql.at(last + 2).is("(") ? sql.closing(last + 2) : last;
+        return sql.at(last + 1).is("over") ? sql.closing(last + 2) : last;
+    }
+
+    /** 1.5 takes a list's text, and 2.0 its elements. */
+    private Fragment.Edit joinedTexts(Fragment sql, int call, Choice choice) {
+        String arguments = Sql.commas(sql.items(call + 1), item -> {
+            boolean unpacks = item.at(0).is("*") || item.callAt(0).equals("unpack");
+            return unpacks
+                    ? "UNPACK(CAST(" + item.slice(1, item.size()).text() + " AS VARCHAR))"
+                    : "CAST(" + text(item, choice) + " AS VARCHAR)";
+        });
+        return new Fragment.Edit(call, sql.closing(call + 1), "concat_ws(" + arguments + ")");
+    }
+
+    private Fragment.Edit quantile(Fragment sql, int call, Choice choice) {
+        int last = sql.closing(call + 1);
+        boolean isWithin = sql.at(last + 1).is("within");
+        int first = isWithin ? last + 6 : call + (sql.at(call + 2).name().matches("distinct|all") ? 3 : 2);
+        // In quantile_cont(0.5 ORDER BY x), as WITHIN GROUP, the values are those of the order.
+        if (sql.callAt(call).endsWith("_cont") && sql.at(endOfValue(sql, first)).is("order")) {
+            first = endOfValue(sql, first) + 2;
+        }
+        int end = endOfValue(sql, first);
+        last = endOfCall(sql, call);
+
+        Fragment whole = sql.slice(call, last + 1);
+        String value = text(sql.slice(first, end), choice);
+        List<String> calls = new ArrayList<>();
+        for (String units : List.of("", "\"exact units\"", "\"rough units\"")) {
+            String argument = meant(sql, call).startsWith("list_")
+                    ? "list_transform(" + value + ", lambda element: " + units + "(element))"
+                    : units + "(" + value + ")";
+            calls.add(whole.text(List.of(new Fragment.Edit(first - call, end - 1 - call, argument))));
+        }
+        if (meant(sql, call).endsWith("mad")) {
+            // Its inner median would not be cut.
+            calls.set(2, "NULL");
+        }
+        return new Fragment.Edit(call, last, "\"released quantile\"(" + String.join(", ", calls) + ")");
+    }
+
+    private static int endOfValue(Fragment sql, int first) {
+        int end = first;
+        while (sql.at(end).nesting() >= 0 && !sql.at(end).is(",") && !endsValue(sql.at(end))) {
+            end = sql.closing(end) + 1;
+        }
+        return end;
+    }
+
+    private static boolean endsValue(Token token) {
+        return List.of("order", "asc", "desc", "nulls", "ignore", "respect").stream()
+                .anyMatch(token::is);
+    }
+}

@@ -1,0 +1,34 @@
+package reckon.sql.dialect;
+
+import java.util.List;
+import java.util.Set;
+
+/** Macros that give functions the results of DuckDB 1.5, where 2.0 changed them and kept no switch. Every database has them. */
+public final class ReleasedFunctions {
+    /** The functions that the macros hide. A plan has their formulas already. */
+    public static final Set<String> HIDDEN = Set.of("round_even", "roundbankers", "epoch_ms");
+
+    /** 1.5 takes the DOUBLE nearest to 68.525 for the tie that it stands for. Of a DECIMAL, only 2.0 has the exact cents. */
+    private static final String ROUND_EVEN = """
+            (x, n) AS CASE WHEN typeof(x) IN ('DOUBLE', 'FLOAT') \
+            THEN system.main.cast_to_type(CASE WHEN system.main.abs(x) * system.main.power(10, n + 1) % 10 = 5 \
+            THEN system.main.round(x / 2, n) * 2 ELSE system.main.round(x, n) END, system.main.round_even(x, n)) \
+            ELSE system.main.round_even(x, n) END""";
+
+    /** 2.0 rounds, so that a month's last microsecond would fall into the next. */
+    private static final String EPOCH_MS = """
+            (x) AS CASE WHEN typeof(x) IN ('TIMESTAMP', 'TIMESTAMP_NS') THEN %s \
+            WHEN typeof(x) = 'TIMESTAMP WITH TIME ZONE' THEN %s ELSE system.main.epoch_ms(x) END""".formatted(cut("TIMESTAMP"), cut("TIMESTAMPTZ"));
+
+    public static final List<String> MACROS = List.of(
+            "CREATE MACRO round_even" + ROUND_EVEN,
+            "CREATE MACRO roundbankers" + ROUND_EVEN,
+            "CREATE MACRO epoch_ms" + EPOCH_MS);
+
+    private ReleasedFunctions() {}
+
+    private static String cut(String type) {
+        return "system.main.cast_to_type(system.main.epoch_us(CAST(%sx%s AS %s)) // 1000, system.main.epoch_ms(x))"
+                .formatted(ZonedNanoseconds.BEFORE, ZonedNanoseconds.AFTER, type);
+    }
+}

@@ -1,0 +1,51 @@
+package reckon.sql.index;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import reckon.plan.Lists;
+import reckon.sql.Refusal;
+import reckon.sql.script.Definition;
+import reckon.sql.script.Fragment;
+import reckon.sql.script.Script;
+import reckon.sql.script.Token;
+
+/**
+ * What a pipeline's text alone tells of it, for an operator who has no input at hand.
+ *
+ * @param indexes the names of each one's columns
+ * @param series those that it names by a plain string
+ * @param computesSeries whether it names any in another way
+ */
+public record Declarations(
+        SortedMap<String, List<String>> indexes, List<String> tables, List<String> series, boolean computesSeries) {
+
+    public static Declarations of(String fileName, String sql) {
+        List<Definition> statements;
+        try {
+            statements = Script.parse(sql);
+        } catch (Refusal refusal) {
+            throw refusal.in(fileName, 1);
+        }
+        SortedMap<String, List<String>> indexes = new TreeMap<>();
+        for (Definition index : Lists.filter(statements, each -> each.kind() == Definition.Kind.INDEX)) {
+            indexes.put(index.key(), Lists.map(index.columns(), name -> name.toLowerCase(Locale.ROOT)));
+        }
+        Fragment file = Fragment.of(sql);
+        List<Integer> calls = IntStream.range(0, file.size())
+                .filter(at -> file.callAt(at).equals("next_number"))
+                .boxed()
+                .toList();
+        List<Integer> plain = Lists.filter(
+                calls,
+                at -> file.at(at + 2).kind() == Token.Kind.STRING
+                        && file.at(at + 3).is(","));
+        return new Declarations(
+                indexes,
+                Lists.map(Lists.filter(statements, each -> each.kind() == Definition.Kind.TABLE), Definition::name),
+                Lists.map(plain, at -> file.at(at + 2).text()),
+                plain.size() < calls.size());
+    }
+}

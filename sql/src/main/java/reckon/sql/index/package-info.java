@@ -1,0 +1,2 @@
+/** Restates unique indexes, claimed keys and adoptions as ordinary SQL. */
+package reckon.sql.index;

@@ -1,0 +1,139 @@
+package reckon.sql.lower;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import reckon.plan.Expr;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.Types;
+import reckon.sql.write.SqlWriter;
+import tools.jackson.databind.JsonNode;
+
+/** Reads and folds constants, so that the planner and the scanner meet plain literals as DuckDB prints them. */
+public final class Constants {
+    /** A longer value stays a call, such as {@code repeat('x', 1000000)}, to keep the plan small. */
+    private static final int LONGEST_FOLDED = 1_000;
+
+    private static final Set<Kind> WIDER_THAN_INTEGER = Set.of(Kind.BIGINT, Kind.HUGEINT);
+
+    private final Session session;
+    private final Map<Expr, Expr> folded = new HashMap<>();
+
+    public Constants(Session session) {
+        this.session = session;
+    }
+
+    Expr read(JsonNode constant) {
+        return read(constant, Types.read(constant.path("type")));
+    }
+
+    /** DuckDB gives the value as it stores it, so it is asked to print what is not a plain number or text. */
+    private Expr read(JsonNode constant, Type type) {
+        JsonNode value = constant.path("value");
+        if (Nodes.flag(constant, "is_null")) {
+            return new Expr.Literal(type, null);
+        }
+        return switch (type.kind()) {
+            case BOOLEAN, VARCHAR, BLOB -> new Expr.Literal(type, value.asString());
+            case FLOAT, DOUBLE -> new Expr.Literal(type, NanSigns.textOf(constant));
+            case TINYINT, SMALLINT, INTEGER, BIGINT, HUGEINT, UTINYINT, USMALLINT, UINTEGER, UBIGINT, UHUGEINT ->
+                new Expr.Literal(type, integer(value).toString());
+            case DECIMAL -> new Expr.Literal(type, new BigDecimal(integer(value), type.scale()).toPlainString());
+            case DATE -> moment(value, Integer.MAX_VALUE, "DATE '1970-01-01' + CAST(%s AS INTEGER)", type);
+            // A sum would take 24:00:00 round to 00:00:00.
+            case TIME -> moment(value, Long.MAX_VALUE, "CAST(to_microseconds(%s) AS VARCHAR)", type);
+            case TIMESTAMP_S -> moment(value, Long.MAX_VALUE, "make_timestamp_ms(1000 * %s)", type);
+            case TIMESTAMP_MS -> moment(value, Long.MAX_VALUE, "make_timestamp_ms(%s)", type);
+            case TIMESTAMP -> moment(value, Long.MAX_VALUE, "make_timestamp(%s)", type);
+            case TIMESTAMP_NS -> moment(value, Long.MAX_VALUE, "make_timestamp_ns(%s)", type);
+            case TIMESTAMPTZ -> moment(value, Long.MAX_VALUE, "make_timestamptz(%s)", type);
+            case INTERVAL ->
+                evaluate(new Expr.Literal(
+                        type,
+                        value.path("months").asLong(0) + " months "
+                                + value.path("days").asLong(0) + " days "
+                                + value.path("micros").asLong(0) + " microseconds"));
+            case LIST, ARRAY -> new Expr.Call("list_value", children(value, type), type, false);
+            case STRUCT -> new Expr.Call("row", children(value, type), type, false);
+            case MAP -> Expr.call("map_from_entries", type, read(constant, Type.listOf(Types.tuple(type.children()))));
+            case UUID -> {
+                BigInteger bits = integer(value);
+                // Stored with the top bit flipped, so that it sorts as a signed number.
+                yield new Expr.Literal(
+                        type,
+                        new UUID(bits.shiftRight(Long.SIZE).longValue() ^ Long.MIN_VALUE, bits.longValue()).toString());
+            }
+            case TIMETZ -> throw new Untranslatable("a constant of type " + type);
+        };
+    }
+
+    private List<Expr> children(JsonNode value, Type type) {
+        List<JsonNode> children = Nodes.list(value, "children");
+        return IntStream.range(0, children.size())
+                .mapToObj(i -> read(children.get(i), type.children().get(type.kind() == Kind.STRUCT ? i : 0)))
+                .toList();
+    }
+
+    private Expr moment(JsonNode value, long infinity, String ofTicks, Type type) {
+        long ticks = value.asLong();
+        if (ticks == infinity || ticks == -infinity) {
+            return new Expr.Literal(type, ticks > 0 ? "infinity" : "-infinity");
+        }
+        return evaluate(new Expr.Template(List.of(ofTicks.split("%s", -1)), List.of(Expr.bigint(ticks)), type));
+    }
+
+    private static BigInteger integer(JsonNode value) {
+        return value.isObject()
+                ? integer(value.path("upper")).shiftLeft(Long.SIZE).add(integer(value.path("lower")))
+                : value.bigIntegerValue();
+    }
+
+    /** The expression's value, if it reads no column. One that raises is left to raise if a row reaches it. */
+    Expr fold(Expr expr) {
+        if (expr instanceof Expr.Literal || !expr.type().children().isEmpty() || !isConstant(expr)) {
+            return expr;
+        }
+        if (expr instanceof Expr.Cast(Expr.Literal(Type from, String text), Type to, boolean _)
+                && (text == null || (from.equals(Type.INTEGER) && WIDER_THAN_INTEGER.contains(to.kind())))) {
+            return new Expr.Literal(to, text);
+        }
+        return folded.computeIfAbsent(expr, this::evaluate);
+    }
+
+    /** A template may be the parameter of a lambda. */
+    private static boolean isConstant(Expr expr) {
+        return !(expr instanceof Expr.Ref || expr instanceof Expr.Template)
+                && !(expr instanceof Expr.Call call && call.isVolatile())
+                && expr.operands().stream().allMatch(Constants::isConstant);
+    }
+
+    private Expr evaluate(Expr expr) {
+        try {
+            String text = session.evaluate(ifPrintedExactly(SqlWriter.expression(expr, 0), expr.type()));
+            return text != null && text.length() > LONGEST_FOLDED ? expr : new Expr.Literal(expr.type(), text);
+        } catch (Refusal _) {
+            return expr;
+        }
+    }
+
+    /**
+     * Raises if the value's text reads back as another. DuckDB leaves the seconds out of an instant's offset, which zones
+     * had until 1972.
+     */
+    private static String ifPrintedExactly(String value, Type type) {
+        if (type.kind() != Kind.TIMESTAMPTZ) {
+            return value;
+        }
+        return "SELECT CASE WHEN CAST(CAST(v AS VARCHAR) AS %s) <> v THEN error('inexact') ELSE v END FROM (SELECT %s AS v)"
+                .formatted(type.sql(), value);
+    }
+}

@@ -1,0 +1,192 @@
+package reckon.sql.reference;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import reckon.plan.Lists;
+import reckon.plan.SourceSpec;
+import reckon.plan.index.Histories;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.Sql;
+import reckon.sql.bind.Checks;
+import reckon.sql.bind.Context;
+import reckon.sql.bind.ErrorCalls;
+import reckon.sql.bind.Findings;
+import reckon.sql.cast.CastTrial;
+import reckon.sql.cast.ComparedTexts;
+import reckon.sql.cast.CutConstants;
+import reckon.sql.cast.HiddenCasts;
+import reckon.sql.cast.NestedTimes;
+import reckon.sql.cast.StrictCasts;
+import reckon.sql.cast.WrittenCasts;
+import reckon.sql.dialect.Mends;
+import reckon.sql.dialect.ReleasedCalls;
+import reckon.sql.index.IndexStatement;
+import reckon.sql.lower.AsOfJoin;
+import reckon.sql.script.Definition;
+import reckon.sql.script.FileReads;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Executes the statements of the reference run, and keeps DuckDB's known faults out of them. DuckDB shows the plan only
+ * of a query that reads no file, so each statement is first bound over empty tables, in a session of its own.
+ */
+final class ReferenceStatements {
+    private final Session session;
+    private final Session empty;
+    private final Function<SourceSpec, String> reads;
+    private final HiddenCasts casts;
+    private final ComparedTexts compared;
+    private final Findings findings;
+    private final Mends mends;
+    private final ReleasedCalls releasedCalls = new ReleasedCalls();
+
+    /**
+     * @param empty has the empty tables, and {@link StrictCasts}
+     * @param reads gives the SQL that reads a source
+     */
+    ReferenceStatements(Session session, Session empty, Function<SourceSpec, String> reads) {
+        this.session = session;
+        this.empty = empty;
+        this.reads = reads;
+        this.casts = new HiddenCasts(empty);
+        this.compared = new ComparedTexts(empty, Context.forConstants(session));
+        this.findings = new Findings(session);
+        this.mends = new Mends(
+                empty,
+                statement -> empty.plan(statement.select(overEmpty(statement)), 0),
+                macro -> releasedCalls.defineWithTwin(macro, this::defineMacro));
+    }
+
+    /** @param once whether a view is computed once, as a table */
+    void execute(Definition written, boolean once) {
+        Definition definition = mends.parsedWhole(written);
+        if (definition.kind() == Definition.Kind.CHECK) {
+            Optional<JsonNode> plan = plan(definition.select(overEmpty(definition)));
+            if (plan.map(findings::areRowsOf).orElse(true)) {
+                executeAsWritten(
+                        Checks.failingOnRows(
+                                definition, plan.filter(ErrorCalls::anyIn).isPresent()),
+                        once);
+                return;
+            }
+        }
+        executeAsWritten(definition, once);
+    }
+
+    /** Even constant keys are compared in SQL, and none are stored. */
+    void checkIndex(Definition index, Histories histories) {
+        ReferenceTable table = new ReferenceTable(session, IndexStatement.tableOf(index));
+        IndexStatement.of(index, table.columns(), histories).check().forEach(check -> execute(check, true));
+    }
+
+    private String overEmpty(Definition definition) {
+        List<FileReads.FileRead> files = new FileReads(session).in(definition);
+        return definition.body().text(Lists.map(files, file -> file.replaceWith(standIn(file, definition))));
+    }
+
+    private void defineMacro(Definition macro) {
+        String text = WrittenCasts.guardedMacro(session, overEmpty(macro));
+        session.execute(macro.createMacro(overFiles(text, macro)));
+        casts.createMacro(macro, text);
+        compared.define(macro, macro.createMacro(text));
+    }
+
+    private void executeAsWritten(Definition written, boolean once) {
+        if (written.kind() == Definition.Kind.MACRO) {
+            mends.define(written);
+            return;
+        }
+        Optional<JsonNode> writtenPlan = plan(written.select(overEmpty(written)));
+        Definition mended = writtenPlan.map(plan -> mends.mended(written, plan)).orElse(written);
+        Definition definition = (mended.equals(written) ? writtenPlan : plan(mended.select(overEmpty(mended))))
+                .stream()
+                        .flatMap(plan -> releasedCalls.rewritten(mended, plan))
+                        .filter(released ->
+                                plan(released.select(overEmpty(released))).isPresent())
+                        .findFirst()
+                        .orElse(mended);
+        String overEmpty = overEmpty(definition);
+        String query = definition.select(overEmpty);
+        Optional<JsonNode> plan = plan(query);
+        if (plan.isPresent()) {
+            findings.note(definition, plan.get());
+            boolean guardsTimes = check(plan.get(), query);
+            if (!guardsTimes) {
+                query = ifItBinds(NestedTimes.inCasts(session, query, plan.get()), query);
+                query = ifItBinds(NestedTimes.inJson(session, query), query);
+                NestedTimes.requireGuarded(empty.plan(query, 0), Context.forConstants(session), false);
+            }
+            Optional<String> guarded =
+                    ComparedTexts.anyMarkedIn(plan.get()) ? compared.withGuards(query) : Optional.of(query);
+            if ((!guardsTimes || guarded.isEmpty()) && (once || definition.kind() != Definition.Kind.VIEW)) {
+                CastTrial.run(session, plan.get(), table -> overFiles(table, definition));
+            }
+            query = guarded.orElse(query);
+            query = WrittenCasts.withAllDigits(session, query, plan.get());
+            query = WrittenCasts.named(WrittenCasts.guarded(session, query, 0), plan.get());
+        }
+        query = overFiles(query, definition);
+
+        String name = Sql.identifier(definition.name());
+        String kind = switch (definition.kind()) {
+            case TABLE -> "TABLE ";
+            case VIEW -> once ? "TEMP TABLE " : "VIEW ";
+            case TEMP_TABLE, CHECK, MACRO, INDEX -> "TEMP TABLE ";
+        };
+        boolean replaces = definition.replaces() || definition.kind() == Definition.Kind.CHECK;
+        session.execute("CREATE " + (replaces ? "OR REPLACE " : "") + kind + name + " AS " + query);
+        empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS " + definition.select(overEmpty) + " LIMIT 0");
+    }
+
+    private String ifItBinds(String edited, String query) {
+        return plan(edited).isPresent() ? edited : query;
+    }
+
+    /** The inverse of {@link #overEmpty}. */
+    private String overFiles(String sql, Definition definition) {
+        String text = sql;
+        for (FileReads.FileRead file : new FileReads(session).in(definition)) {
+            text = text.replace(standInName(file, definition), reads.apply(file.spec()));
+        }
+        return text;
+    }
+
+    private String standIn(FileReads.FileRead file, Definition definition) {
+        String name = standInName(file, definition);
+        empty.execute("CREATE OR REPLACE TEMP TABLE " + name + " AS FROM " + reads.apply(file.spec()) + " LIMIT 0");
+        return name;
+    }
+
+    private static String standInName(FileReads.FileRead file, Definition definition) {
+        return Sql.identifier(
+                "reckon files at " + definition.body().at(file.first()).start());
+    }
+
+    /** Without a plan the statement runs as it is, and says itself what is wrong with it. */
+    private Optional<JsonNode> plan(String query) {
+        try {
+            return Optional.of(empty.plan(query, 0));
+        } catch (Refusal _) {
+            return Optional.empty();
+        }
+    }
+
+    /** @return whether each cast of a text to a date or time has a guard where it is written */
+    private boolean check(JsonNode plan, String query) {
+        if (Nodes.all(plan).stream().anyMatch(AsOfJoin::keepsRightRows)) {
+            throw new Refusal(
+                    "DuckDB loses rows of an ASOF RIGHT or FULL JOIN; for the reference run, " + AsOfJoin.ADVICE);
+        }
+        CutConstants.check(plan);
+        compared.guard(plan, query);
+        String guarded = WrittenCasts.guarded(empty, query, 0);
+        StrictCasts.requireNoPartialConstant(empty, guarded, false);
+        casts.check(guarded);
+
+        return WrittenCasts.check(
+                guarded.equals(query) ? plan : empty.plan(guarded, 0), Context.forConstants(session), session);
+    }
+}

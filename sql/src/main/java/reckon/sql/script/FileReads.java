@@ -1,0 +1,222 @@
+package reckon.sql.script;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import reckon.plan.SourceSpec;
+import reckon.plan.SourceSpec.Format;
+import reckon.sql.Nodes;
+import reckon.sql.Refusal;
+import reckon.sql.Session;
+import reckon.sql.Sql;
+import reckon.sql.bind.Restrictions;
+import reckon.sql.dialect.Clock;
+import tools.jackson.databind.JsonNode;
+
+/** Finds where a statement reads files, and evaluates the arguments. No path can lead out of the run's input. */
+public record FileReads(Session session) {
+    public static final String PUBLISHED = "published/";
+
+    private static final Map<String, Format> FUNCTIONS = Map.of(
+            "read_parquet",
+            Format.PARQUET,
+            "parquet_scan",
+            Format.PARQUET,
+            SourceSpec.TABLE,
+            Format.PARQUET,
+            "read_csv",
+            Format.CSV,
+            "read_csv_auto",
+            Format.CSV);
+    private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(parquet|[ct]sv(\\.gz|\\.zst)?)");
+
+    /**
+     * The tokens from {@code first} to {@code last} read a source.
+     *
+     * @param alias to follow whatever stands for them; empty if the user gave one
+     */
+    public record FileRead(SourceSpec spec, int first, int last, String alias) {
+        public Fragment.Edit replaceWith(String table) {
+            return new Fragment.Edit(first, last, table + alias);
+        }
+    }
+
+    /** In the order written, calls first. */
+    public List<FileRead> in(Definition definition) {
+        Fragment body = definition.body();
+        List<FileRead> reads = new ArrayList<>();
+        boolean namesFile = false;
+        int index = 0;
+        while (index < body.size()) {
+            Format format = FUNCTIONS.get(body.callAt(index));
+            if (format != null) {
+                int last = body.closing(index + 1);
+                SourceSpec spec =
+                        call(format, body.items(index + 1), body.at(index).line());
+                reads.add(new FileRead(
+                        body.callAt(index).equals(SourceSpec.TABLE) ? asTable(spec) : spec, index, last, ""));
+                index = last;
+            }
+            namesFile |= FILE_NAME.matcher(body.at(index).text()).matches();
+            index++;
+        }
+        if (namesFile && definition.kind() == Definition.Kind.MACRO) {
+            MacroBody.allIn(body, 0).forEach(macro -> addNamedFiles(body, macro, reads));
+        } else if (namesFile) {
+            addNamedFiles(body, body.at(0).start(), body.text(), reads);
+        }
+        return reads;
+    }
+
+    private void addNamedFiles(Fragment text, MacroBody body, List<FileRead> reads) {
+        int end = Math.min(body.end(), text.at(text.size() - 1).end());
+        String query = body.opening() + text.file().substring(body.start(), end);
+        if (Lexer.tokens(query).stream().anyMatch(token -> token.is("from"))) {
+            addNamedFiles(text, body.start() - body.opening().length(), query, reads);
+        }
+    }
+
+    /**
+     * Only the parser can tell {@code FROM t, 'x.csv'} from {@code SELECT t, 'x.csv'}.
+     *
+     * @param offset where the text starts in the file
+     */
+    private void addNamedFiles(Fragment query, int offset, String text, List<FileRead> reads) {
+        for (JsonNode table : Nodes.all(session.syntaxTree(text, query.line()))) {
+            String path = table.path("table_name").asString("");
+            if (!Nodes.type(table).equals("BASE_TABLE")
+                    || !FILE_NAME.matcher(path).matches()) {
+                continue;
+            }
+            int start = offset
+                    + Session.before(text, table.path("query_location").asInt(0))
+                            .length();
+            int index = 0;
+            while (index < query.size()
+                    && (query.at(index).start() < start
+                            || !query.at(index).text().equals(path))) {
+                index++;
+            }
+            if (index == query.size()) {
+                throw new Refusal("read " + path + " with read_parquet or read_csv");
+            }
+            Format format = path.matches("(?is).*\\.parquet") ? Format.PARQUET : Format.CSV;
+            String stem = path.substring(path.lastIndexOf('/') + 1).split("\\.", 2)[0];
+            boolean named = stem.isEmpty() || !table.path("alias").asString("").isEmpty();
+            SourceSpec spec =
+                    spec(format, List.of(path), new TreeMap<>(), query.at(index).line());
+            reads.add(new FileRead(spec, index, index, named ? "" : " AS " + Sql.identifier(stem)));
+        }
+    }
+
+    private SourceSpec call(Format format, List<Fragment> arguments, int line) {
+        if (arguments.isEmpty()) {
+            throw new Refusal(line, "the path of the files is missing");
+        }
+        SortedMap<String, String> options = new TreeMap<>();
+        for (Fragment argument : arguments.subList(1, arguments.size())) {
+            int value = argument.at(1).is("=") && !argument.at(2).is(">") ? 2 : 3;
+            if (argument.at(0).name().isEmpty()
+                    || !(argument.at(1).is("=") || argument.at(2).is("="))) {
+                throw new Refusal(line, "expected name = value after the path, not " + argument.text());
+            }
+            options.put(argument.at(0).name(), constant(argument.slice(value, argument.size())));
+        }
+        return spec(format, paths(arguments.getFirst()), options, line);
+    }
+
+    private static SourceSpec asTable(SourceSpec call) {
+        if (call.globs().size() != 1 || call.published()) {
+            throw new Refusal("iceberg_scan reads one table of the run's input");
+        }
+        SortedMap<String, String> options = new TreeMap<>(call.options());
+        options.put(SourceSpec.TABLE, "true");
+        return new SourceSpec(call.format(), call.globs(), options, false);
+    }
+
+    private List<String> paths(Fragment argument) {
+        if (argument.size() == 1 && argument.at(0).kind() != Token.Kind.WORD) {
+            return List.of(argument.at(0).text());
+        }
+        String type = typeOf(argument);
+        if (!type.startsWith("VARCHAR")) {
+            throw new Refusal(argument.line(), "a path is text or a list of texts, not " + type);
+        }
+        String list = type.equals("VARCHAR") ? "[" + argument.text() + "]" : argument.text();
+        return session.column("SELECT unnest(" + list + ")").stream()
+                .map(path -> path == null ? "" : path)
+                .toList();
+    }
+
+    private String constant(Fragment value) {
+        Token only = value.at(0);
+        // DuckDB takes a bare word for a string here, as in compression = gzip.
+        if (value.size() == 1 && only.name().matches("(?!true$|false$|null$)\\D.*")) {
+            return Sql.literal(only.text());
+        }
+        String type = typeOf(value);
+        String text = session.evaluate(value.text());
+        if (text == null) {
+            throw new Refusal(value.line(), "the argument " + value.text() + " is NULL");
+        }
+        return switch (type) {
+            case "BOOLEAN", "INTEGER" -> text;
+            case "VARCHAR" -> Sql.literal(text);
+            default -> "CAST(" + Sql.literal(text) + " AS " + type + ")";
+        };
+    }
+
+    /** Refuses an argument that is no constant. */
+    private String typeOf(Fragment argument) {
+        try {
+            if (!new Clock(Instant.EPOCH).edits(argument).isEmpty()) {
+                throw new Refusal("it reads the clock; pass the value with --set");
+            }
+            Restrictions.checkArgument(session.plan("SELECT (" + argument.text() + ")", argument.line()));
+            return String.valueOf(session.evaluate("typeof(" + argument.text() + ")"));
+        } catch (Refusal e) {
+            throw new Refusal(
+                    argument.line(), "the argument " + argument.text() + " must be a constant: " + e.getMessage());
+        }
+    }
+
+    private static SourceSpec spec(Format format, List<String> paths, SortedMap<String, String> options, int line) {
+        List<String> globs = paths.stream().map(path -> relative(path, line)).toList();
+        long published =
+                globs.stream().filter(glob -> glob.startsWith(PUBLISHED)).count();
+        if (globs.isEmpty()) {
+            throw new Refusal(line, "the list of paths is empty");
+        }
+        if (published == 0) {
+            return new SourceSpec(format, globs, options, false);
+        }
+        if (published < globs.size() || format != Format.PARQUET) {
+            throw new Refusal(line, "tables under " + PUBLISHED + " need a read_parquet of their own");
+        }
+        return new SourceSpec(
+                format,
+                globs.stream().map(glob -> glob.substring(PUBLISHED.length())).toList(),
+                options,
+                true);
+    }
+
+    private static String relative(String path, int line) {
+        List<String> parts = Arrays.stream(path.split("/"))
+                .filter(part -> !part.isEmpty() && !part.equals("."))
+                .toList();
+        if (parts.isEmpty()
+                || parts.contains("..")
+                || path.matches("(?s)([/~]|[A-Za-z][A-Za-z0-9+.-]*:/).*|.*[\\\\\\x00].*")) {
+            throw new Refusal(
+                    line,
+                    "the path " + Sql.literal(path)
+                            + " is not under the run's input: write it relative to --input, with / and without ..");
+        }
+        return String.join("/", parts);
+    }
+}

@@ -1,0 +1,2 @@
+/** The text of a pipeline: its tokens, statements, names and macros. */
+package reckon.sql.script;

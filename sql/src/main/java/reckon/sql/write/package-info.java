@@ -1,0 +1,2 @@
+/** Writes our operators back as SQL for DuckDB. */
+package reckon.sql.write;

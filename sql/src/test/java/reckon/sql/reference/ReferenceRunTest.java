@@ -1,0 +1,122 @@
+package reckon.sql.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReferenceRunTest {
+    @TempDir
+    Path folder;
+
+    private Path input;
+
+    @BeforeEach
+    void writeInput() throws IOException {
+        input = Files.createDirectories(folder.resolve("it's [1], day=5/day=5"));
+        Files.writeString(input.resolve("in.csv"), "k,v\nb,1\na,2\na,3\n");
+    }
+
+    @Test
+    void numbersOnFromEachSeriesAndReadsPathsUnderTheInput() {
+        Path out = run("out", """
+                CREATE VIEW unread AS SELECT error('never');
+                CREATE VIEW v AS FROM read_csv(getvariable('name') || '.csv', filename = true);
+                CREATE TABLE t AS SELECT *, next_number(k, row_number() OVER (PARTITION BY k ORDER BY v)) AS n FROM v;
+                SELECT error('short') FROM t HAVING count(*) <> 3""");
+        Path expected = run("expected", """
+                CREATE TABLE t(k, v, filename, n) AS
+                VALUES ('a', 2::BIGINT, 'in.csv', 42::BIGINT), ('a', 3, 'in.csv', 43), ('b', 1, 'in.csv', 1)""");
+        assertThat(OutputComparison.of(expected, out)).hasToString("equal: 1 tables");
+    }
+
+    @Test
+    void readsEarlierRunsOrNoneOnTheFirstNight() {
+        String unbilled = """
+                CREATE TABLE billed AS SELECT v FROM 'in.csv'
+                ANTI JOIN read_parquet('published/*/billed/*.parquet', columns = {v: 'BIGINT'}) USING (v)
+                ORDER BY v LIMIT 2""";
+        Path first = run("warehouse/first", unbilled);
+        Path second = run("second", unbilled);
+        assertThat(OutputComparison.of(run("a", "CREATE TABLE billed(v) AS FROM range(1, 3)"), first)
+                        .differences())
+                .isEmpty();
+        assertThat(OutputComparison.of(run("b", "CREATE TABLE billed(v) AS FROM range(3, 4)"), second)
+                        .differences())
+                .isEmpty();
+    }
+
+    @Test
+    void aFailedCheckNamesItsLineAndWritesNothing() {
+        assertThatThrownBy(() ->
+                        run("out", "CREATE TABLE t AS FROM 'in.csv';\nSELECT error('v is ' || v) FROM t WHERE v > 2"))
+                .hasMessageStartingWith("night.sql:2: ")
+                .hasMessageEndingWith("v is 3");
+        assertThat(folder.resolve("out")).isEmptyDirectory();
+    }
+
+    @Test
+    void theComparisonSeesEveryKindOfDifference() {
+        Path expected = run("expected", """
+                CREATE TABLE gone AS SELECT 1 AS a; CREATE TABLE retyped AS SELECT 1 AS a;
+                CREATE TABLE repeats(a) AS VALUES (1), (1), (NULL); CREATE TABLE same AS SELECT NULL AS a""");
+        Path actual = run("actual", """
+                CREATE TABLE retyped AS SELECT 1::BIGINT AS a;
+                CREATE TABLE repeats(a) AS VALUES (1), (NULL), (NULL); CREATE TABLE same AS SELECT NULL::INTEGER AS a""");
+        assertThat(OutputComparison.of(expected, actual).differences())
+                .containsExactly(
+                        "gone: on one side only",
+                        "repeats: 1 rows missing, 1 rows extra",
+                        "retyped: has [a BIGINT], not [a INTEGER]");
+        assertThat(OutputComparison.of(input, input).differences()).containsExactly("no tables to compare");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.004::DECIMAL(12, 3) AS a", "2.004::DOUBLE AS a", "2::DECIMAL(12, 2) AS a, 5 AS vat"})
+    void theComparisonSeesTheColumnsOfEveryFile(String second) throws IOException {
+        Path expected = run("expected", "CREATE TABLE t AS SELECT range::DECIMAL(12, 2) AS a FROM range(1, 3)");
+        Path actual = run("actual [1]", "CREATE TABLE t AS SELECT 1::DECIMAL(12, 2) AS a");
+        Path same = run("same", "CREATE TABLE t AS SELECT 2::DECIMAL(12, 2) AS a");
+        Files.copy(onlyFile(same), actual.resolve("t/z.parquet"));
+        assertThat(OutputComparison.of(expected, actual).differences()).isEmpty();
+
+        Path other = run("other", "CREATE TABLE t AS SELECT " + second);
+        Files.copy(onlyFile(other), actual.resolve("t/z.parquet"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(OutputComparison.of(expected, actual).toString()).contains("z.parquet has [a ");
+        assertThat(OutputComparison.of(actual, expected).isEqual()).isFalse();
+    }
+
+    @Test
+    void theComparisonSeesOtherFormsOfEqualValuesAndFilesInSubfolders() throws IOException {
+        Path expected = run("expected", "CREATE TABLE t AS SELECT 1 AS id, [0::DOUBLE] AS a");
+        Path actual = run("actual", "CREATE TABLE t AS SELECT 1 AS id, ['-0.0'::DOUBLE] AS a");
+        assertThat(OutputComparison.of(expected, expected).isIdentical()).isTrue();
+        assertThat(OutputComparison.of(expected, actual).isIdentical()).isFalse();
+
+        Files.copy(
+                onlyFile(expected),
+                Files.createDirectory(actual.resolve("t/late")).resolve("b.parquet"));
+        assertThat(OutputComparison.of(expected, actual).differences())
+                .containsExactly("t: 0 rows missing, 1 rows extra");
+    }
+
+    private static Path onlyFile(Path outputs) {
+        return outputs.resolve("t").toFile().listFiles()[0].toPath();
+    }
+
+    private Path run(String out, String sql) {
+        Path target = folder.resolve(out);
+        new ReferenceRun(input, folder.resolve("warehouse"), Map.of("name", "in"), Map.of("a", 41L), "UTC", 1, true)
+                .run("night.sql", sql, target);
+        return target;
+    }
+}
