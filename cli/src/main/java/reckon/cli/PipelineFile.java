@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import reckon.input.InputPlace;
+import reckon.input.store.InputPlace;
 import reckon.plan.ReckonException;
 import reckon.s3.S3Address;
 

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
 import reckon.coordinator.Ports;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.local.Layout;
 import reckon.local.TemporaryCluster;
 import reckon.net.Address;

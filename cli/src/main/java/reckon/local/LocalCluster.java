@@ -22,7 +22,7 @@ import reckon.api.ApiJson;
 import reckon.client.Client;
 import reckon.client.ClusterView;
 import reckon.client.Endpoint;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.net.Address;
 import reckon.net.Certificates;
 import reckon.net.Credentials;

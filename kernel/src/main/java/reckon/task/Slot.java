@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import reckon.duck.Database;
-import reckon.input.Scanner;
+import reckon.input.scan.Scanner;
 import reckon.sql.Databases;
 
 /**

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import reckon.duck.Database;
 import reckon.duck.Input;
-import reckon.input.Scanner;
+import reckon.input.scan.Scanner;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Lists;

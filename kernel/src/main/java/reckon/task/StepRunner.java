@@ -7,7 +7,7 @@ import reckon.columns.Batch;
 import reckon.columns.BatchStream;
 import reckon.columns.Batches;
 import reckon.columns.Router;
-import reckon.input.CsvHints;
+import reckon.input.catalog.CsvHints;
 import reckon.plan.Column;
 import reckon.plan.Edge;
 import reckon.plan.Stage;

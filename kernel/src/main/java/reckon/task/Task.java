@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import reckon.columns.BatchStream;
-import reckon.input.Scanner;
+import reckon.input.scan.Scanner;
 import reckon.operators.Numbering;
 import reckon.plan.Fold;
 import reckon.plan.Rel;

@@ -2,7 +2,7 @@ package reckon.coordinator;
 
 import java.util.List;
 import reckon.api.RunStatus;
-import reckon.input.InputFiles;
+import reckon.input.catalog.InputFiles;
 import reckon.ledger.Execution;
 import reckon.ledger.Item;
 import reckon.ledger.Run;

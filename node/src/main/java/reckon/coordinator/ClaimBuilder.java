@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import reckon.api.ApiJson;
 import reckon.api.PipelineRequest;
-import reckon.input.PublishedFile;
+import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.Run;
 import reckon.plan.Lists;

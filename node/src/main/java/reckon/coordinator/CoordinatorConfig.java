@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.peers.Role;

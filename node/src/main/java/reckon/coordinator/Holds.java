@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import reckon.api.PipelineRequest;
-import reckon.input.StoreRefusal;
+import reckon.input.store.StoreRefusal;
 import reckon.plan.ReckonException;
 import reckon.schedule.Standstill;
 import reckon.schedule.WorkerView;

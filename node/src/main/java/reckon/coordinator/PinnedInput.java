@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import reckon.input.InputFiles;
+import reckon.input.catalog.InputFiles;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;
 import reckon.plan.night.InputRecord;

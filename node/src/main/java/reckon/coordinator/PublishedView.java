@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import reckon.input.PublishedFile;
+import reckon.input.catalog.PublishedFile;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerState;
 import reckon.ledger.PublishedRuns;

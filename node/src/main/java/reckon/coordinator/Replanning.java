@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import reckon.api.NotLeaderException;
 import reckon.api.PipelineRequest;
-import reckon.input.StoreRefusal;
+import reckon.input.store.StoreRefusal;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.LedgerView;

@@ -6,7 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.commons.codec.digest.DigestUtils;
 import reckon.api.PipelineRequest;
-import reckon.input.FirstFingerprints;
+import reckon.input.pin.FirstFingerprints;
 import reckon.plan.Json;
 import reckon.plan.Source.PinnedFile;
 

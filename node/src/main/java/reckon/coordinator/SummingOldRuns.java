@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import reckon.input.PublishedFile;
+import reckon.input.catalog.PublishedFile;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;

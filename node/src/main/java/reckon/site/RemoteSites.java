@@ -11,12 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import reckon.input.InputSite.Sample;
-import reckon.input.InputSite.SampleRequest;
-import reckon.input.InputSite.Survey;
-import reckon.input.InputSite.SurveyRequest;
-import reckon.input.Inspection;
-import reckon.input.RemoteSite;
+import reckon.input.site.InputSite.Sample;
+import reckon.input.site.InputSite.SampleRequest;
+import reckon.input.site.InputSite.Survey;
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.Inspection;
+import reckon.input.site.RemoteSite;
 import reckon.net.Transport;
 import reckon.plan.ReckonException;
 

@@ -2,8 +2,8 @@ package reckon.site;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import reckon.input.InputSite;
-import reckon.input.Inspection;
+import reckon.input.site.InputSite;
+import reckon.input.site.Inspection;
 import reckon.plan.ReckonException;
 
 /** The calls of an {@link InputSite}, and their answers under the same id. */

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.plan.Fold;
 import reckon.plan.ReckonException;
 import reckon.plan.Stage;

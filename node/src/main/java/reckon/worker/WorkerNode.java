@@ -8,7 +8,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.net.Address;
 import reckon.net.Credentials;
 import reckon.net.TrafficWarmUp;

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import reckon.input.InputRoots;
+import reckon.input.store.InputRoots;
 import reckon.plan.RunSettings;
 import reckon.plan.Stage;
 import reckon.plan.StagePlan;

@@ -17,21 +17,21 @@ import reckon.sql.Databases;
 import reckon.sql.Types;
 
 /** DuckDB for admission's small questions. Plain Parquet raises none, so it starts at the first. Thread-safe. */
-final class Database implements AutoCloseable {
+public final class Database implements AutoCloseable {
     private final Databases.Settings settings;
     private final Map<String, Type> types = new ConcurrentHashMap<>();
     private @Nullable DuckDBConnection connection;
 
-    Database(List<Path> folders) {
+    public Database(List<Path> folders) {
         this(Databases.Settings.reading(folders));
     }
 
-    Database(Databases.Settings settings) {
+    public Database(Databases.Settings settings) {
         this.settings = settings;
     }
 
     /** Every row of the result as text, with the empty text for NULL. */
-    List<List<String>> rows(String sql) {
+    public List<List<String>> rows(String sql) {
         try (Connection own = connect();
                 Statement statement = own.createStatement()) {
             List<List<String>> rows = new ArrayList<>();
@@ -57,11 +57,11 @@ final class Database implements AutoCloseable {
         return row;
     }
 
-    String text(String expression) {
+    public String text(String expression) {
         return rows("SELECT CAST(" + expression + " AS VARCHAR)").getFirst().getFirst();
     }
 
-    Type type(String text) {
+    public Type type(String text) {
         return types.computeIfAbsent(text, this::parse);
     }
 

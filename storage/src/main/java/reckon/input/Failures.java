@@ -12,19 +12,19 @@ import reckon.plan.ReckonException;
 import reckon.s3.S3Store;
 
 /** The one place that names the file in a failure, and decides whether another attempt could do better. */
-final class Failures {
+public final class Failures {
     /** A file is no longer the one that was listed or pinned. */
-    static final class Changed extends RuntimeException {
+    public static final class Changed extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        Changed(String how) {
+        public Changed(String how) {
             super(how);
         }
     }
 
     private Failures() {}
 
-    static <T> T reading(String path, Supplier<T> action) {
+    public static <T> T reading(String path, Supplier<T> action) {
         try {
             return action.get();
         } catch (RuntimeException e) {
@@ -33,7 +33,7 @@ final class Failures {
     }
 
     /** @param ofThisCopy the kind of failure if the file is missing here, or forbidden */
-    static RuntimeException of(String path, ReckonException.Kind ofThisCopy, RuntimeException failure) {
+    public static RuntimeException of(String path, ReckonException.Kind ofThisCopy, RuntimeException failure) {
         String cause = String.valueOf(failure.getMessage());
         return switch (failure) {
             case Changed _ -> new ReckonException(DATA, path + " has changed since the run began: " + cause + ".");

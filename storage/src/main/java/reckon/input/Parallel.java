@@ -54,7 +54,7 @@ public final class Parallel {
         }
     }
 
-    static ReckonException interrupted(InterruptedException cause) {
+    public static ReckonException interrupted(InterruptedException cause) {
         Thread.currentThread().interrupt();
         return new ReckonException(ReckonException.Kind.TRANSIENT, "Interrupted while reading the input.", cause);
     }

@@ -18,6 +18,9 @@ import reckon.columns.BatchStream;
 import reckon.columns.RowFilter;
 import reckon.columns.Vector;
 import reckon.columns.Vectors;
+import reckon.input.catalog.Catalog;
+import reckon.input.scan.Scanner;
+import reckon.input.site.LocalSite;
 import reckon.plan.Column;
 import reckon.plan.Json;
 import reckon.plan.Source;
@@ -26,20 +29,20 @@ import reckon.plan.Split;
 import reckon.sql.Sql;
 
 /** A folder of input files, read both by us and by stock DuckDB. Rows are compared as text of their stored values. */
-final class Input implements AutoCloseable {
-    final Path root;
-    final LocalSite site = new LocalSite();
-    final JdbcQueries queries;
+public final class Input implements AutoCloseable {
+    public final Path root;
+    public final LocalSite site = new LocalSite();
+    public final JdbcQueries queries;
     private final Database stock;
 
-    Input(Path root) throws IOException, SQLException {
+    public Input(Path root) throws IOException, SQLException {
         this.root = Files.createDirectories(root).toRealPath();
         queries = new JdbcQueries(Scanner.readableFolders(root.toString()));
         stock = new Database(List.of(this.root));
     }
 
     /** @param options names and values in turn */
-    static SourceSpec spec(String glob, String... options) {
+    public static SourceSpec spec(String glob, String... options) {
         SortedMap<String, String> named = new TreeMap<>();
         for (int i = 0; i < options.length; i += 2) {
             named.put(options[i], options[i + 1]);
@@ -48,16 +51,16 @@ final class Input implements AutoCloseable {
         return new SourceSpec(format, List.of(glob), named, false);
     }
 
-    Path write(String path, byte[] content) throws IOException {
+    public Path write(String path, byte[] content) throws IOException {
         Files.createDirectories(root.resolve(path).getParent());
         return Files.write(root.resolve(path), content);
     }
 
-    Path write(String path, String content) throws IOException {
+    public Path write(String path, String content) throws IOException {
         return write(path, content.getBytes(UTF_8));
     }
 
-    Path copy(String query, String path, String... options) throws IOException {
+    public Path copy(String query, String path, String... options) throws IOException {
         Files.createDirectories(root.resolve(path).getParent());
         String with = options.length == 0 ? "" : "(" + String.join(", ", options) + ")";
         stock.rows("COPY (" + query + ") TO " + Sql.literal(root.resolve(path).toString()) + with);
@@ -65,17 +68,17 @@ final class Input implements AutoCloseable {
     }
 
     /** The source as a worker gets it. */
-    Source pin(SourceSpec spec) {
+    public Source pin(SourceSpec spec) {
         try (Catalog catalog = Catalog.shared(site, root.toString(), root.toString())) {
             return Json.BINARY.readValue(Json.BINARY.writeValueAsBytes(catalog.pin(spec)), Source.class);
         }
     }
 
-    Source pin(String glob, String... options) {
+    public Source pin(String glob, String... options) {
         return pin(spec(glob, options));
     }
 
-    static List<Column> columns(Source source, String... names) {
+    public static List<Column> columns(Source source, String... names) {
         List<Column> columns = new ArrayList<>();
         for (Source.Field field : source.fields()) {
             columns.add(new Column(columns.size(), field.name(), field.type()));
@@ -84,13 +87,13 @@ final class Input implements AutoCloseable {
         return columns;
     }
 
-    static List<String> schema(Source source) {
+    public static List<String> schema(Source source) {
         return source.fields().stream()
                 .map(field -> field.name() + " " + field.type())
                 .toList();
     }
 
-    static List<Split> pieces(Source source) {
+    public static List<Split> pieces(Source source) {
         List<Split> splits = new ArrayList<>();
         for (int file = 0; file < source.files().size(); file++) {
             for (int piece = 0; piece < source.files().get(file).pieces(); piece++) {
@@ -106,7 +109,7 @@ final class Input implements AutoCloseable {
                 .toList();
     }
 
-    List<String> scan(Source source, String... names) {
+    public List<String> scan(Source source, String... names) {
         return scan(source, pieces(source), columns(source, names), List.of());
     }
 
@@ -115,7 +118,7 @@ final class Input implements AutoCloseable {
     }
 
     /** The rows of a query whose columns are cast to the source's types. */
-    List<String> expected(Source source, String query, String... names) {
+    public List<String> expected(Source source, String query, String... names) {
         List<Column> columns = columns(source, names);
         List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
         String casts = Sql.commas(
@@ -125,12 +128,12 @@ final class Input implements AutoCloseable {
                 columns.stream().map(Column::type).toList()));
     }
 
-    List<String> sampleRows(Catalog catalog, Source source) {
+    public List<String> sampleRows(Catalog catalog, Source source) {
         List<String> files = catalog.sample(source).stream().map(Path::toString).toList();
         return expected(source, "FROM read_parquet(" + Sql.list(files) + ")");
     }
 
-    String stockReader(SourceSpec spec) {
+    public String stockReader(SourceSpec spec) {
         StringBuilder call = new StringBuilder("read_" + spec.format() + "(");
         call.append(
                 Sql.list(spec.globs().stream().map(glob -> root + "/" + glob).toList()));
@@ -138,7 +141,7 @@ final class Input implements AutoCloseable {
         return call + ")";
     }
 
-    Source assertReadsAsStock(String glob, String... options) {
+    public Source assertReadsAsStock(String glob, String... options) {
         Source source = pin(glob, options);
         assertThat(schema(source)).isEqualTo(stockSchema(source));
         assertHasStocksRows(source);
@@ -166,7 +169,7 @@ final class Input implements AutoCloseable {
         assertThat(actual.size()).isEqualTo(expected.size());
     }
 
-    static List<String> rows(BatchStream stream) {
+    public static List<String> rows(BatchStream stream) {
         try (stream) {
             List<String> rows = new ArrayList<>();
             for (Batch batch = stream.next(); batch != null; batch = stream.next()) {

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.plan.ReckonException;
 
 /** Gives each test an empty input folder. */
-abstract class InputFixture {
-    Input input;
+public abstract class InputFixture {
+    public Input input;
 
     @BeforeEach
     void open(@TempDir Path folder) throws Exception {
@@ -23,7 +23,7 @@ abstract class InputFixture {
         input.close();
     }
 
-    static void assertFails(ReckonException.Kind kind, ThrowingCallable call, String... parts) {
+    public static void assertFails(ReckonException.Kind kind, ThrowingCallable call, String... parts) {
         assertThatThrownBy(call)
                 .hasMessageContainingAll(parts)
                 .extracting("kind")

@@ -27,7 +27,7 @@ import reckon.sql.Databases;
 import reckon.sql.Sql;
 
 /** DuckDB's results as vectors, through JDBC and so through none of the code under test. */
-final class JdbcQueries implements Queries, AutoCloseable {
+public final class JdbcQueries implements Queries, AutoCloseable {
     final List<String> asked = new ArrayList<>();
     private final Connection connection;
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
 import reckon.columns.RowFilter;
 import reckon.columns.Vector;
+import reckon.input.scan.Scanner;
 import reckon.plan.Column;
 import reckon.plan.ReckonException;
 import reckon.plan.Source;

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import reckon.columns.Batch;
 import reckon.columns.RowFilter;
 import reckon.columns.RowFilters;
+import reckon.input.scan.Scanner;
 import reckon.plan.Column;
 import reckon.plan.Expr;
 import reckon.plan.Expr.Comparison;

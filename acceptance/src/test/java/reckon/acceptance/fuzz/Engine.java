@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.Catalog;
+import reckon.input.catalog.Catalog;
 import reckon.plan.Pipeline;
 import reckon.plan.Source;
 import reckon.planner.Planned;

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.OpenFile;
+import reckon.input.store.OpenFile;
 import reckon.parquet.ByteRange;
 import reckon.plan.ReckonException;
 

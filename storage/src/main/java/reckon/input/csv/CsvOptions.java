@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import reckon.input.ReadOptions;
+import reckon.input.catalog.ReadOptions;
 import reckon.input.text.DayOrder;
 import reckon.input.text.PointDoubt;
 import reckon.input.text.Spelling;

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import reckon.input.Kept;
+import reckon.input.scan.Kept;
 import reckon.parquet.ByteRange;
 import reckon.plan.Lists;
 

@@ -3,7 +3,7 @@ package reckon.input.csv;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
-import reckon.input.OpenFile;
+import reckon.input.store.OpenFile;
 import reckon.parquet.ByteRange;
 
 /** A range of a file as a stream. */

@@ -10,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import reckon.input.Kept;
+import reckon.input.scan.Kept;
 
 /** Finds the lines of totals that a report puts between its records. {@link EndLines} has those at its ends. */
 final class Subtotals {

@@ -3,7 +3,7 @@ package reckon.input.csv;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import org.apache.commons.codec.digest.DigestUtils;
-import reckon.input.OpenFile;
+import reckon.input.store.OpenFile;
 
 /** The bytes of a file as they were before any compression. */
 public final class Unpacked {

@@ -5,7 +5,7 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import reckon.input.OpenFile;
+import reckon.input.store.OpenFile;
 import reckon.parquet.RandomAccess;
 
 /** Reads an {@link OpenFile#localPath}, so that an object is not fetched a second time. */

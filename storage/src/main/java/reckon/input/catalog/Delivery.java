@@ -1,0 +1,238 @@
+package reckon.input.catalog;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Parallel;
+import reckon.input.site.Inspection;
+import reckon.input.store.Glob;
+import reckon.plan.ExpectedFile;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
+import reckon.plan.night.InputRecord;
+import reckon.s3.S3Address;
+
+/** Checks that one run's input is all there: as its list of expected files says, and no longer being written. */
+public final class Delivery {
+    /** Nothing in plain text marks its end, so a file that was written more recently than this may still grow. */
+    private static final Duration QUIET = Duration.ofSeconds(3);
+    /** A file that ends where a writer's buffer would is more likely to be unfinished. */
+    private static final Duration QUIET_AFTER_A_BLOCK = Duration.ofSeconds(12);
+
+    private static final int BLOCK_BYTES = 1 << 10;
+
+    private static final int MAX_NAMED = 1_000;
+
+    private final InputFiles files;
+    private final SortedMap<String, ExpectedFile> expected = new TreeMap<>();
+    private final SortedMap<String, String> checksums = new TreeMap<>();
+    private final ListedChecksums comparison;
+    private final Map<String, Long> found = new HashMap<>();
+
+    /** @param list empty if none was given */
+    public Delivery(InputFiles files, List<ExpectedFile> list) {
+        this.files = files;
+        this.comparison = new ListedChecksums(files, checksums);
+        for (ExpectedFile file : list) {
+            String path = plain(file.path());
+            ExpectedFile other = expected.put(path, file);
+            if (other != null && !Objects.equals(other.bytes(), file.bytes())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different sizes.");
+            }
+            String earlier = file.checksum() == null ? null : checksums.put(path, file.checksum());
+            if (earlier != null && !earlier.equals(file.checksum())) {
+                throw new ReckonException(USAGE, "--expect lists " + path + " twice, with different checksums.");
+            }
+        }
+    }
+
+    /** Looks for the markers before any source is listed, or one could arrive in between and vouch for a short list. */
+    public void foresee(List<SourceSpec> specs) {
+        List<Glob> globs =
+                specs.stream().flatMap(spec -> globsOf(spec).stream()).toList();
+        found.putAll(files.sizesOf(expected.keySet().stream()
+                .filter(path -> globs.stream().noneMatch(glob -> glob.matches(path)))
+                .toList()));
+    }
+
+    /** For a pipeline that could not be bound. A file that is missing or short is the likely cause, and comes first. */
+    public void requireListedFiles() {
+        found.putAll(files.sizesOf(expected.keySet()));
+        refuse(shortcomings());
+    }
+
+    public void requireAsListed(List<Source> sources) {
+        InputRecord.pinnedFiles(sources).forEach((path, file) -> found.put(path, file.bytes()));
+        List<String> faults = shortcomings();
+        sources.stream()
+                .filter(this::isListed)
+                .flatMap(source -> source.files().stream())
+                .map(PinnedFile::path)
+                .filter(path -> !expected.containsKey(path))
+                .distinct()
+                .forEach(path -> faults.add(path + " is not in the list"));
+        Set<String> read = InputRecord.pinnedFiles(sources).keySet();
+        List<Glob> globs = sources.stream()
+                .flatMap(source -> globsOf(source.spec()).stream())
+                .toList();
+        expected.keySet().stream()
+                .filter(path -> !read.contains(path))
+                .forEach(path -> globs.stream()
+                        .filter(glob -> glob.nearlyMatches(path))
+                        .findFirst()
+                        .ifPresent(glob ->
+                                faults.add(path + " would not be read, since '" + glob + "' does not match it")));
+
+        refuse(faults);
+        refuse(comparison.compare(InputRecord.pinnedFiles(sources), found));
+    }
+
+    /** After {@link #requireAsListed}: without the copies whose listed checksum could not be compared. */
+    public Pipeline withComparedCopies(Pipeline pipeline) {
+        return pipeline.withSources(Lists.map(pipeline.sources(), comparison::withComparedCopies));
+    }
+
+    /** A table says itself which files it has, so those that are listed are only markers. */
+    private static List<Glob> globsOf(SourceSpec spec) {
+        return spec.published() || spec.isTable() ? List.of() : Glob.allOf(spec);
+    }
+
+    /** Whether the list says which files this source has. */
+    public boolean isListed(Source source) {
+        List<Glob> globs = globsOf(source.spec());
+        return expected.keySet().stream().anyMatch(path -> globs.stream().anyMatch(glob -> glob.matches(path)));
+    }
+
+    /**
+     * Waits until the files that may still grow have been quiet, and refuses one that grows meanwhile.
+     *
+     * @param onWait is told what it waits for
+     */
+    public void awaitWriters(List<Source> sources, Consumer<String> onWait) {
+        Map<PinnedFile, Long> recent = mayStillGrow(sources);
+        recent.keySet().removeIf(file -> quietLeft(file, recent.getOrDefault(file, 0L)) <= 0);
+        recent.keySet().stream()
+                .findFirst()
+                .ifPresent(file -> onWait.accept(
+                        file.path() + ", which may still be written (no wait if --expect lists its size)"));
+        try {
+            Thread.sleep(recent.entrySet().stream()
+                    .mapToLong(file -> quietLeft(file.getKey(), file.getValue()))
+                    .reduce(0, Math::max));
+        } catch (InterruptedException e) {
+            throw Parallel.interrupted(e);
+        }
+        requireSizes(recent.keySet());
+    }
+
+    /** Before the commit. A slow writer may have gone on after its file was read. */
+    public void requireFinished(List<Source> sources) {
+        requireSizes(mayStillGrow(sources).keySet());
+    }
+
+    /** The plain CSV files of folders without a listed size or checksum, with when they were written. A writer can stall for any time. */
+    private Map<PinnedFile, Long> mayStillGrow(List<Source> sources) {
+        Map<PinnedFile, Long> recent = new TreeMap<>(Comparator.comparing(PinnedFile::path));
+        for (Source source : sources) {
+            if (source.spec().format() == SourceSpec.Format.CSV
+                    && !source.spec().published()
+                    && !S3Address.matches(files.root())) {
+                Map<String, Long> times = InputFiles.writtenMillis(source);
+                for (PinnedFile file : source.files()) {
+                    long written = times.getOrDefault(file.path(), 0L);
+                    if (listedBytes(file.path()) == null
+                            && !checksums.containsKey(file.path())
+                            && !Copies.isPacked(file.path())) {
+                        recent.put(file, written);
+                    }
+                }
+            }
+        }
+        return recent;
+    }
+
+    private void requireSizes(Set<PinnedFile> pinned) {
+        Map<String, Collection<String>> holders = new HashMap<>();
+        pinned.forEach(file -> holders.put(file.path(), file.holders()));
+        Map<String, Inspection.Found> now =
+                files.look(holders.keySet(), path -> holders.getOrDefault(path, List.of()), true);
+        for (PinnedFile file : pinned) {
+            Inspection.Found copy = now.get(file.path());
+            if (copy == null && !file.holders().isEmpty()) {
+                throw new ReckonException(
+                        ReckonException.Kind.TRANSIENT,
+                        "No machine with " + file.path()
+                                + " answers, so it may have grown. --expect with its size needs no such look.");
+            }
+            long bytes = copy == null ? file.bytes() : copy.bytes();
+            if (bytes != file.bytes()) {
+                throw new ReckonException(
+                        DATA,
+                        "%s is still being written: it went from %d to %d bytes. Repeat the command when it is complete."
+                                .formatted(file.path(), file.bytes(), bytes));
+            }
+            if (copy != null && copy.beingWritten()) {
+                throw new ReckonException(
+                        DATA,
+                        file.path()
+                                + " is still being written: a process has it open for writing. Repeat the command when that has closed it, or list its size with --expect if it is complete.");
+            }
+        }
+    }
+
+    private static long quietLeft(PinnedFile file, long writtenMillis) {
+        long quiet = (file.bytes() > 0 && file.bytes() % BLOCK_BYTES == 0 ? QUIET_AFTER_A_BLOCK : QUIET).toMillis();
+        return Math.min(quiet, writtenMillis + quiet - System.currentTimeMillis());
+    }
+
+    private @Nullable Long listedBytes(String path) {
+        ExpectedFile file = expected.get(path);
+        return file == null ? null : file.bytes();
+    }
+
+    private List<String> shortcomings() {
+        List<String> faults = new ArrayList<>();
+        expected.forEach((path, file) -> {
+            Long bytes = found.get(path);
+            if (bytes == null) {
+                faults.add(path + " is missing");
+            } else if (file.bytes() != null && !file.bytes().equals(bytes)) {
+                faults.add(path + " has " + bytes + " bytes instead of " + file.bytes());
+            }
+        });
+        return faults;
+    }
+
+    private void refuse(List<String> faults) {
+        if (!faults.isEmpty()) {
+            throw new ReckonException(
+                    DATA,
+                    "The input under " + files.root() + " is not as --expect lists it:\n  "
+                            + String.join("\n  ", faults.subList(0, Math.min(MAX_NAMED, faults.size())))
+                            + (faults.size() > MAX_NAMED ? "\n  and " + (faults.size() - MAX_NAMED) + " more" : ""),
+                    found.keySet().containsAll(expected.keySet()) ? null : new NoSuchFileException(files.root()));
+        }
+    }
+
+    private static String plain(String listed) {
+        return String.join("/", Glob.namesOf(listed));
+    }
+}

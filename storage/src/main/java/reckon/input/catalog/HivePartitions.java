@@ -1,0 +1,182 @@
+package reckon.input.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static reckon.plan.ReckonException.Kind.DATA;
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.net.URLDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import reckon.input.site.Layout;
+import reckon.input.text.Exact;
+import reckon.input.text.Spelling;
+import reckon.input.text.TextType;
+import reckon.input.text.TypeDetection;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec;
+import reckon.plan.Type;
+import reckon.plan.Type.Kind;
+import reckon.sql.Sql;
+
+/** Columns from folders named {@code key=value}. They are on by themselves if every file has the same keys. */
+public final class HivePartitions {
+    private static final Pattern NO_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
+
+    /** As Hive and Spark, DuckDB and Trino write a NULL. */
+    private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL", "null");
+
+    private static final Predicate<String> NUMBER =
+            Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?").asMatchPredicate();
+
+    private static final List<Type> DETECTED = Stream.of(Kind.BIGINT, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ)
+            .map(Type::of)
+            .toList();
+
+    private HivePartitions() {}
+
+    /** The keys of a path, each with its value as the folder spells it. */
+    public static SortedMap<String, String> keysOf(String path) {
+        SortedMap<String, String> values = new TreeMap<>();
+        String[] names = path.split("/");
+        for (int i = 0; i < names.length - 1; i++) {
+            int equals = names[i].indexOf('=');
+            if (equals > 0 && equals == names[i].lastIndexOf('=') && !names[i].contains("?")) {
+                // No folder can spell a slash, so a key that is given two values is told apart later, if it is read.
+                values.merge(
+                        names[i].substring(0, equals),
+                        names[i].substring(equals + 1),
+                        (outer, inner) -> outer.equals(inner) ? outer : outer + "/" + inner);
+            }
+        }
+        return values;
+    }
+
+    /** A folder such as {@code _day=1} is a key as in Spark if all files have it. Else it may have been set aside. */
+    static void refuseHiddenKeys(List<AgreedFile> files, SourceSpec spec) {
+        Map<String, List<String>> holders = new TreeMap<>();
+        for (AgreedFile file : files) {
+            keysOf(file.file().path()).keySet().stream()
+                    .filter(key -> key.startsWith("_"))
+                    .forEach(key -> holders.computeIfAbsent(key, _ -> new ArrayList<>())
+                            .add(file.file().path()));
+        }
+        holders.forEach((key, paths) -> {
+            if (paths.size() < files.size() && spec.globs().stream().noneMatch(glob -> glob.contains(key + "="))) {
+                throw new ReckonException(
+                        DATA,
+                        paths.getFirst() + " lies in a folder that can be hidden or give the key " + key
+                                + ". Start its name with a dot to skip it, or spell it out in the path to read it.");
+            }
+        });
+    }
+
+    /** SQL for a key's value, which converts as a CSV field of a declared type does. */
+    public static String valueOf(String path, String key, String spelled, Type type) {
+        if (NULLS.contains(spelled)) {
+            return "CAST(NULL AS " + type.sql() + ")";
+        }
+        if (spelled.contains("/")) {
+            throw new ReckonException(
+                    DATA, path + " lies in folders that give " + key + " different values. Rename one of them.");
+        }
+        String text = decode(spelled);
+        String refusal = path + " lies in a folder that gives " + key + " the value " + Sql.literal(spelled)
+                + ", which is no " + type + ". Rename the folder, or declare another type with hive_types.";
+        TextType reader = TextType.of(type, Spelling.PLAIN, true);
+        // Escapes that are not UTF-8 would make Köln and Käln one value.
+        Exact exact = reader.read(text)
+                .filter(_ -> !text.contains("\uFFFD"))
+                .orElseThrow(() -> new ReckonException(DATA, refusal));
+        return "coalesce(" + reader.cast(Sql.literal(exact.text())) + ", error(" + Sql.literal(refusal) + "))";
+    }
+
+    private static String decode(String text) {
+        return URLDecoder.decode(NO_ESCAPE.matcher(text).replaceAll("%25").replace("+", "%2B"), UTF_8);
+    }
+
+    static List<Source.Field> fieldsOf(List<AgreedFile> files, ReadOptions options) {
+        String first = files.getFirst().file().path();
+        boolean demanded = options.flag("hive_partitioning", options.has("hive_types"));
+        SortedMap<String, SortedSet<String>> values = new TreeMap<>();
+        keysOf(first).keySet().forEach(key -> values.put(key, new TreeSet<>()));
+        if (!demanded && (values.isEmpty() || options.has("hive_partitioning"))) {
+            return List.of();
+        }
+        for (AgreedFile file : files) {
+            SortedMap<String, String> own = keysOf(file.file().path());
+            if (!own.keySet().equals(values.keySet())) {
+                if (demanded) {
+                    throw new ReckonException(
+                            USAGE, file.file().path() + " and " + first + " have different hive partitions.");
+                }
+                return List.of();
+            }
+            values.forEach((key, seen) -> seen.add(own.getOrDefault(key, "NULL")));
+        }
+        Layout.checkDistinct(values.keySet(), first);
+        return typed(values, options);
+    }
+
+    /** By name, the keys that are detected as text though they are numbers, as {@code 9.0} or beside {@code unknown}, and why. */
+    static Map<String, String> numbersAsText(List<AgreedFile> files, List<Source.Field> keys, ReadOptions options) {
+        Map<String, String> reasons = new HashMap<>();
+        for (Source.Field key : keys) {
+            if (key.type().equals(Type.VARCHAR)
+                    && options.flag("hive_types_autocast", true)
+                    && options.fields("hive_types").stream()
+                            .noneMatch(field -> field.name().equalsIgnoreCase(key.name()))
+                    && files.getFirst().layout().positionOf(key.name()) < 0) {
+                List<String> values = files.stream()
+                        .map(file -> decode(keysOf(file.file().path()).getOrDefault(key.name(), "NULL")))
+                        .distinct()
+                        .filter(value -> !NULLS.contains(value))
+                        .toList();
+                List<String> others = values.stream().filter(NUMBER.negate()).toList();
+                if (others.size() * 2 <= values.size()
+                        && others.stream().allMatch(value -> value.matches("|\\D{2,}"))) {
+                    values.stream()
+                            .filter(value -> !value.matches("-?\\d+"))
+                            .findFirst()
+                            .ifPresent(value -> reasons.put(
+                                    key.name(),
+                                    "The column " + Sql.identifier(key.name())
+                                            + " is text, since a folder gives it the value " + Sql.literal(value)
+                                            + ". Declare its type with hive_types."));
+                }
+            }
+        }
+        return reasons;
+    }
+
+    private static List<Source.Field> typed(SortedMap<String, SortedSet<String>> values, ReadOptions options) {
+        SortedMap<String, Type> declared = new TreeMap<>();
+        options.fields("hive_types").forEach(field -> declared.put(Layout.keyOf(field.name()), field.type()));
+        TypeDetection detection =
+                new TypeDetection(Spelling.PLAIN, options.flag("hive_types_autocast", true) ? DETECTED : List.of());
+        List<Source.Field> fields = new ArrayList<>();
+        values.forEach((key, seen) -> {
+            Type type = declared.remove(Layout.keyOf(key));
+            seen.removeAll(NULLS);
+            if (type == null) {
+                type = detection.typeOf(
+                        seen.stream().map(HivePartitions::decode).toList());
+            }
+            fields.add(new Source.Field(key, type, 0));
+        });
+        if (!declared.isEmpty()) {
+            throw new ReckonException(USAGE, "hive_types names " + declared.firstKey() + ", which is no partition.");
+        }
+        return fields;
+    }
+}

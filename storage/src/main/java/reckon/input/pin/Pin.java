@@ -1,0 +1,116 @@
+package reckon.input.pin;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Failures;
+import reckon.input.catalog.HivePartitions;
+import reckon.input.site.Layout;
+import reckon.input.store.OpenFile;
+import reckon.input.store.Store;
+import reckon.input.table.FieldIds;
+import reckon.input.types.StoredTypes;
+import reckon.input.types.Widening;
+import reckon.plan.ReckonException;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec.Format;
+import reckon.plan.Spellings;
+import reckon.plan.Type;
+import reckon.sql.PublishedTypes;
+import reckon.sql.Sql;
+
+/**
+ * All that a reader needs to know of one pinned file.
+ *
+ * @param times when its copies were written, or none if any copy will do. They show a rewrite that the fingerprint cannot,
+ *     but are no part of the fingerprint, or a night that was copied again would pass for a new one and be billed twice.
+ * @param constants the columns that come from its path, by {@link Layout#keyOf key}, as SQL
+ * @param folderKeys likewise, but as its folders spell them
+ */
+public record Pin(
+        Format format,
+        PinnedFile file,
+        List<Long> times,
+        Layout layout,
+        SortedMap<String, String> constants,
+        SortedMap<String, String> folderKeys,
+        boolean unionByName) {
+
+    public Store.Entry entry() {
+        return new Store.Entry(file.path(), file.bytes(), 0, file.fingerprint());
+    }
+
+    /** The copy to read. If any will do, an object may have been uploaded again. */
+    public Store.Entry entryIn(Store store) {
+        return !times.isEmpty()
+                ? entry()
+                : store.find(file.path())
+                        .filter(now -> now.bytes() == file.bytes())
+                        .orElseGet(this::entry);
+    }
+
+    /** Bytes decide where the fingerprint covers them all. Of a larger file, any other time may mean other bytes. */
+    public void requireVersion(OpenFile open, Fingerprint fingerprint) {
+        if (!fingerprint.text().equals(file.fingerprint())) {
+            throw new Failures.Changed("its content is different");
+        }
+        if (file.bytes() > Fingerprint.WHOLE_BYTES
+                && !times.isEmpty()
+                && !times.contains(Pins.clamped(open.modifiedMillis()))) {
+            throw new Failures.Changed("it is now dated " + Instant.ofEpochMilli(open.modifiedMillis()));
+        }
+    }
+
+    /**
+     * SQL for a column that has one value throughout the file, or null if the file stores it. What is stored wins over a
+     * folder's name, which may say less, as a day does of a time, or something else.
+     */
+    public @Nullable String constantOf(String name, Type type) {
+        String constant = constants.get(Layout.keyOf(name));
+        if (constant != null || find(name) >= 0) {
+            return constant;
+        }
+        String spelled = folderKeys.get(Layout.keyOf(name));
+        if (spelled != null) {
+            return HivePartitions.valueOf(file.path(), name, spelled, type);
+        }
+        if (!unionByName && Spellings.columnOf(name).isEmpty()) {
+            throw new ReckonException(
+                    DATA,
+                    file.path() + " has no column " + Sql.identifier(name) + ", only " + layout.names()
+                            + ". With union_by_name = true it is read as NULL.");
+        }
+        return "CAST(NULL AS " + type.sql() + ")";
+    }
+
+    /** The position of a stored column whose values all fit the type. */
+    public int positionOf(String name, Type type) {
+        int position = find(name);
+        Layout.Field stored = layout.fields().get(position);
+        // CSV has no types of its own; each value is checked as it is converted.
+        if (format == Format.PARQUET && stored.votes() > 0 && !fits(FieldIds.withoutDropped(stored.type()), type)) {
+            throw new ReckonException(
+                    DATA,
+                    file.path() + " has the column " + Sql.identifier(name) + " as " + StoredTypes.shown(stored.type())
+                            + ", but other files or the options of this input have it as " + type
+                            + (stored.type().kind() == type.kind() && Widening.fits(stored.type(), type, true)
+                                    ? ". With union_by_name = true, a missing field is read as NULL."
+                                    : ", and no type holds both without loss. Read such files apart, and cast them."));
+        }
+        return position;
+    }
+
+    /** A column's spellings are where it is. */
+    private int find(String name) {
+        int own = layout.positionOf(name);
+        return own >= 0 ? own : Spellings.columnOf(name).map(layout::positionOf).orElse(own);
+    }
+
+    /** A table of an earlier run can be read in the type that it was published from. */
+    private boolean fits(Type stored, Type type) {
+        return Widening.fits(stored, type, unionByName) || Widening.fits(stored, PublishedTypes.of(type), false);
+    }
+}

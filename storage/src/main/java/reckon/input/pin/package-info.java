@@ -1,0 +1,2 @@
+/** Tells one version of a file from another. */
+package reckon.input.pin;

@@ -1,0 +1,154 @@
+package reckon.input.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.columns.RowFilter;
+import reckon.columns.Vector;
+import reckon.columns.Vectors;
+import reckon.input.pin.Pin;
+import reckon.input.site.Layout;
+import reckon.input.store.HashedFile;
+import reckon.parquet.Workspace;
+import reckon.plan.Column;
+import reckon.plan.Source;
+import reckon.plan.Split;
+import reckon.plan.night.FileRead;
+
+/** One split's rows as the scan's columns: those that the file stores, found by name, and those of its path. */
+final class OpenSplit implements FileRows {
+
+    private final List<Column> columns;
+    private final Queries queries;
+    private final Pin pin;
+    private final HashedFile file;
+    private final FileRows stored;
+    private final int[] storedIndexes;
+    private final @Nullable String[] constantSql;
+    private final @Nullable Vector[] constants;
+    private final @Nullable KeyedColumn[] keyed;
+
+    /** Closes the file if it fails. */
+    OpenSplit(
+            SplitQueue.Opened opened,
+            Split split,
+            Source source,
+            Selection selection,
+            Workspace workspace,
+            Queries queries) {
+        this.columns = selection.columns();
+        this.queries = queries;
+        pin = opened.pin();
+        file = opened.file();
+        storedIndexes = new int[columns.size()];
+        constantSql = new String[columns.size()];
+        constants = new Vector[columns.size()];
+        keyed = new KeyedColumn[columns.size()];
+        try {
+            List<StoredColumn> wanted = findColumns(source);
+            PieceTest test = bounds -> pin.file().rows() == 0
+                    || selection.mayPass(column -> constantSql[column] == null
+                            ? bounds.apply(storedIndexes[column])
+                                    .filter(ends -> keyed[column] == null || keyed[column].agreesWith(ends, 2))
+                            : Optional.of(constant(column, 2)));
+            stored = opened.pieces().rows(split, wanted, test, workspace, queries);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Returns those that the file stores. */
+    private List<StoredColumn> findColumns(Source source) {
+        List<StoredColumn> wanted = new ArrayList<>();
+        // A file without rows adds nothing, whatever columns it has.
+        for (int i = 0; i < columns.size() && pin.file().rows() > 0; i++) {
+            Column column = columns.get(i);
+            constantSql[i] = pin.constantOf(column.name(), column.type());
+            if (constantSql[i] == null) {
+                keyed[i] = Optional.ofNullable(pin.folderKeys().get(Layout.keyOf(column.name())))
+                        // A warehouse's folders are named by the keys of runs.
+                        .filter(_ -> !source.spec().published())
+                        .map(key -> KeyedColumn.of(column, key, sql -> evaluate(sql, column)))
+                        .orElse(null);
+                storedIndexes[i] = wanted.size();
+                wanted.add(
+                        new StoredColumn(pin.positionOf(column.name(), column.type()), column.name(), column.type()));
+            }
+        }
+        return wanted;
+    }
+
+    @Override
+    public int advance(int maxRows) {
+        return stored.advance(maxRows);
+    }
+
+    @Override
+    public Vector read(int column, int[] rows, int count) {
+        if (constantSql[column] != null) {
+            return constant(column, count);
+        }
+        Vector values = stored.read(storedIndexes[column], rows, count);
+        return keyed[column] == null ? values : keyed[column].checked(values, count);
+    }
+
+    @Override
+    public int select(int column, RowFilter filter, int[] selected) {
+        return constantSql[column] == null && keyed[column] == null
+                ? stored.select(storedIndexes[column], filter, selected)
+                : -1;
+    }
+
+    @Override
+    public void check(int[] rows, int count, Kept kept) {
+        stored.check(rows, count, kept);
+    }
+
+    @Override
+    public long skippedRows() {
+        return stored.skippedRows();
+    }
+
+    private Vector evaluate(String sql, Column column) {
+        try (BatchStream value = queries.query("SELECT " + sql, List.of(column.type()))) {
+            return Objects.requireNonNull(value.next()).vector(0);
+        }
+    }
+
+    private Vector constant(int column, int count) {
+        Vector constant = constants[column];
+        if (constant == null) {
+            constant = evaluate(Objects.requireNonNull(constantSql[column]), columns.get(column));
+            constants[column] = constant;
+        }
+        return Vectors.repeat(constant, 0, count);
+    }
+
+    /** Hashes the bytes that nothing needed too, unless the store has a version of them. A file's splits cover it together. */
+    void hashShareOf(Split split) {
+        if (!file.isVersioned()) {
+            int pieces = pin.file().pieces();
+            file.readRest(file.size() * split.firstPiece() / pieces, file.size() * split.endPiece() / pieces);
+        }
+    }
+
+    FileRead hashed() {
+        return file.soFar();
+    }
+
+    void checkUnchanged() {
+        file.checkUnchanged();
+    }
+
+    @Override
+    public void close() {
+        try (file) {
+            stored.close();
+        }
+    }
+}

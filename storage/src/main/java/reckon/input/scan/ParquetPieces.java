@@ -1,0 +1,200 @@
+package reckon.input.scan;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.input.parquet.LiveRows;
+import reckon.input.parquet.LocalCopy;
+import reckon.input.parquet.MixedRows;
+import reckon.input.parquet.ParquetRows;
+import reckon.input.pin.Fingerprint;
+import reckon.input.pin.Pin;
+import reckon.input.site.Layout;
+import reckon.input.store.Glob;
+import reckon.input.store.OpenFile;
+import reckon.input.types.Conversion;
+import reckon.parquet.ByteRange;
+import reckon.parquet.Checksums;
+import reckon.parquet.ColumnReader;
+import reckon.parquet.Excerpt;
+import reckon.parquet.Footer;
+import reckon.parquet.Footer.RowGroup;
+import reckon.parquet.JoinedFiles;
+import reckon.parquet.LegacyCalendar;
+import reckon.parquet.ParquetColumn;
+import reckon.parquet.Workspace;
+import reckon.plan.Split;
+import reckon.sql.Sql;
+
+/** The row groups of a pinned Parquet file, and the choice between our own reader and DuckDB's. */
+final class ParquetPieces implements Pieces {
+    /** Samples serve only estimates, and are taken on the leader, whose disk no input may fill. */
+    private static final long MAX_SAMPLE_COPY_BYTES = 256 << 20;
+
+    private final Pin pin;
+    private final OpenFile file;
+    private final Footer footer;
+    private final byte[] footerBytes;
+    private final ByteRange footerRange;
+    private @Nullable Roaring64NavigableMap deleted;
+
+    ParquetPieces(Pin pin, OpenFile file) {
+        this(pin, file, Footer.bytesOf(file));
+    }
+
+    /** @param bytes its footer */
+    ParquetPieces(Pin pin, OpenFile file, byte[] bytes) {
+        this.pin = pin;
+        this.file = file;
+        if (!file.isVersioned()) {
+            pin.requireVersion(file, Fingerprint.ofParquet(file, bytes));
+        }
+        footerBytes = bytes;
+        footer = Footer.parse(bytes, Integer.MAX_VALUE);
+        footerRange = new ByteRange(file.size() - bytes.length, file.size());
+        JoinedFiles.refuse(file, footer, footerRange.start());
+    }
+
+    /** @param positions of rows in the file, which only samples still have */
+    void leaveOut(Roaring64NavigableMap positions) {
+        deleted = positions;
+    }
+
+    @Override
+    public FileRows rows(Split split, List<StoredColumn> wanted, PieceTest test, Workspace workspace, Queries queries) {
+        int first = Math.min(split.firstPiece(), footer.groupCount());
+        int end = Math.min(split.endPiece(), footer.groupCount());
+        List<RowGroup> groups = footer.groups().subList(first, end);
+        List<ParquetColumn> ours = new ArrayList<>();
+        List<StoredColumn> theirs = new ArrayList<>();
+        int[] places = new int[wanted.size()];
+        for (int i = 0; i < places.length; i++) {
+            ParquetColumn own = columnOf(wanted.get(i)).as(wanted.get(i).type()).orElse(null);
+            if (own != null && groups.stream().allMatch(group -> ColumnReader.canRead(group, own))) {
+                places[i] = ours.size();
+                ours.add(own);
+            } else {
+                places[i] = ~theirs.size();
+                theirs.add(wanted.get(i));
+            }
+        }
+        boolean isAllOurs = theirs.isEmpty() || groups.isEmpty();
+        ParquetRows own = new ParquetRows(file, groups, ours, isAllOurs ? test : _ -> true, workspace);
+        FileRows rows = isAllOurs
+                ? own
+                : new MixedRows(
+                        own,
+                        () -> query(first, end, theirs, workspace, queries),
+                        String.join(
+                                " or ", theirs.stream().map(StoredColumn::name).toList()),
+                        places);
+        long start = rowsBefore(first);
+        return deleted == null ? rows : new LiveRows(rows, () -> start + own.position(), deleted.getLongIterator());
+    }
+
+    /** Whether its writer is known to give every page a checksum. */
+    boolean checksEveryPage() {
+        return Checksums.coverEveryPage(footerBytes);
+    }
+
+    private ParquetColumn columnOf(StoredColumn column) {
+        return footer.columns().get(column.position());
+    }
+
+    private BatchStream query(int first, int end, List<StoredColumn> wanted, Workspace workspace, Queries queries) {
+        List<RowGroup> groups = footer.groups().subList(first, end);
+        List<ParquetColumn> columns = wanted.stream().map(this::columnOf).toList();
+        Path path = localPath(first, end, columns);
+        return new CopiedRows(file.copyAt(path).orElse(null), () -> {
+            try (LocalCopy copy = new LocalCopy(path, file.size())) {
+                Checksums.verify(copy, groups, columns, workspace);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return queries.query(
+                    "SELECT "
+                            + Sql.commas(
+                                    wanted,
+                                    column ->
+                                            converted(column, groups.getFirst().calendar())) + " FROM "
+                            + table(path, first, end, Conversion.READER_OPTIONS),
+                    wanted.stream().map(StoredColumn::type).toList());
+        });
+    }
+
+    private String converted(StoredColumn column, LegacyCalendar calendar) {
+        String value = "c" + column.position();
+        Layout.Field stored = pin.layout().fields().get(column.position());
+        return stored.votes() == 0
+                ? Conversion.ofUntyped(value, columnOf(column), column.type())
+                : Conversion.of(
+                        value,
+                        columnOf(column),
+                        calendar,
+                        stored.type(),
+                        column.type(),
+                        !stored.ids().isEmpty());
+    }
+
+    @Override
+    public String firstRows(int piece, int rows, List<Integer> wanted, Path spare) {
+        int end = piece;
+        while (end < footer.groupCount() && rowsBefore(end) - rowsBefore(piece) < rows) {
+            end++;
+        }
+        List<ParquetColumn> columns = wanted.stream().map(footer.columns()::get).toList();
+        long bytes = rangesOf(piece, end, columns).stream()
+                .mapToLong(ByteRange::length)
+                .sum();
+        if (!file.isLocal() && bytes > MAX_SAMPLE_COPY_BYTES) {
+            end = piece;
+        }
+        return table(localPath(piece, end, columns), piece, end, "");
+    }
+
+    /** A copy lists only these row groups, since it has holes for the others. */
+    private Path localPath(int first, int end, List<ParquetColumn> columns) {
+        Path path = file.localPath(rangesOf(first, end, columns));
+        file.copyAt(path)
+                .ifPresent(copy -> copy.replaceEnd(
+                        footerRange.start(),
+                        Excerpt.footer(footerBytes, first, end, rowsBefore(end) - rowsBefore(first))));
+        return path;
+    }
+
+    private List<ByteRange> rangesOf(int first, int end, List<ParquetColumn> columns) {
+        return footer.groups().subList(first, end).stream()
+                .flatMap(group -> ParquetRows.rangesOf(group, columns).stream())
+                .toList();
+    }
+
+    /** The file's columns in their order as c0, c1 and so on. Only those of the local path may be read. */
+    private String table(Path path, int first, int end, String options) {
+        String names =
+                Sql.commas(IntStream.range(0, footer.columns().size()).boxed().toList(), place -> "c" + place);
+        String reader = "read_parquet(" + Sql.literal(Glob.escape(path.toString()))
+                + Layout.arguments(pin.layout().options()) + options + ") AS stored(" + names + ")";
+        long rows = rowsBefore(end) - rowsBefore(first);
+        if (rows == footer.rows() || !file.isLocal()) {
+            return reader;
+        }
+        // A stored column of that name hides DuckDB's row numbers, by which it skips row groups.
+        return pin.layout().positionOf("file_row_number") >= 0
+                ? "(FROM " + reader + " LIMIT " + rows + " OFFSET " + rowsBefore(first) + ")"
+                : "(FROM " + reader + " WHERE file_row_number >= " + rowsBefore(first) + " AND file_row_number < "
+                        + rowsBefore(end) + ")";
+    }
+
+    private long rowsBefore(int piece) {
+        return footer.groups().subList(0, piece).stream()
+                .mapToLong(RowGroup::rows)
+                .sum();
+    }
+}

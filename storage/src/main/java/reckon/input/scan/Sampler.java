@@ -1,0 +1,161 @@
+package reckon.input.scan;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.input.Database;
+import reckon.input.Parallel;
+import reckon.input.pin.Pin;
+import reckon.input.site.InputSite.Sample;
+import reckon.input.site.InputSite.SampleRequest;
+import reckon.input.store.OpenFile;
+import reckon.input.store.Scratch;
+import reckon.parquet.Trailer;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec.Format;
+import reckon.plan.Type;
+import reckon.sql.Databases;
+import reckon.sql.Sql;
+
+/**
+ * Takes one sample in bounded memory. A sample serves only estimates, so rows that DuckDB cannot read in that memory, or
+ * at all, give an empty one. Whether they are wrong is for the scan to say.
+ */
+public final class Sampler {
+    private static final Logger LOG = LoggerFactory.getLogger(Sampler.class);
+    private static final long MEMORY_BYTES = 256 << 20;
+    private static final int AT_ONCE = 16;
+
+    /** DuckDB's limit leaves out the footer, which it holds at five times its size. */
+    private static final int FOOTER_BYTES_A_TURN = 1 << 20;
+
+    /** For the whole process. */
+    private static final Semaphore TURNS = new Semaphore(AT_ONCE, true);
+
+    private final SampleRequest request;
+    private final OpenFile file;
+    private final Database database;
+    private final Path target = Scratch.newPath(".parquet");
+    private final Path spare = Scratch.newPath(".csv");
+
+    /** @param database opened with {@link #settings} */
+    public Sampler(SampleRequest request, OpenFile file, Database database) {
+        this.request = request;
+        this.file = file;
+        this.database = database;
+    }
+
+    public static Databases.Settings settings(List<Path> folders) {
+        return new Databases.Settings(1, MEMORY_BYTES, null, "UTC", folders, "");
+    }
+
+    public Sample take() {
+        try {
+            if (!writeRows()) {
+                inTurn(AT_ONCE, () -> database.rows(copy("SELECT " + select(Sampler::nothing) + " LIMIT 0")));
+            }
+            return new Sample(Files.readAllBytes(target));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            Scratch.delete(target);
+            Scratch.delete(spare);
+        }
+    }
+
+    private boolean writeRows() {
+        Pin pin = request.pin();
+        if (pin.format() == Format.CSV) {
+            return writeRows(1, () -> Pieces.of(pin, file));
+        }
+        Trailer trailer = new Trailer(file);
+        int turns = Math.ceilDiv(trailer.footerBytes(), FOOTER_BYTES_A_TURN);
+        return turns <= AT_ONCE && writeRows(turns, () -> new ParquetPieces(pin, file, trailer.footer()));
+    }
+
+    /** The second try is alone, so that the sample does not depend on what else took memory at the time. */
+    private boolean writeRows(int turns, Supplier<Pieces> pieces) {
+        String query = inTurn(turns, () -> query(pieces.get()));
+        return inTurn(turns, () -> tryCopy(query)) || inTurn(AT_ONCE, () -> tryCopy(query));
+    }
+
+    private static <T> T inTurn(int turns, Supplier<T> work) {
+        try {
+            TURNS.acquire(turns);
+        } catch (InterruptedException e) {
+            throw Parallel.interrupted(e);
+        }
+        try {
+            return work.get();
+        } finally {
+            TURNS.release(turns);
+        }
+    }
+
+    private boolean tryCopy(String query) {
+        try {
+            var _ = database.rows(copy(query));
+            return true;
+        } catch (ReckonException e) {
+            LOG.debug("No sample of {}", request.pin().file().path(), e);
+            return false;
+        }
+    }
+
+    private String copy(String query) {
+        return "COPY (" + query + ") TO " + Sql.literal(target.toString())
+                + " (FORMAT parquet, COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0)";
+    }
+
+    private String query(Pieces pieces) {
+        long fixedBytes = (long) Long.BYTES * request.fields().size();
+        int rows = Math.clamp(request.bytes() / fixedBytes, 1, request.rows());
+        List<Integer> stored = request.fields().stream()
+                .map(field -> request.pin().layout().positionOf(field.name()))
+                .filter(position -> position >= 0)
+                .toList();
+        String first = "SELECT " + select(field -> valueOf(field)) + " FROM "
+                + pieces.firstRows(request.piece(), rows, stored, spare) + " LIMIT " + rows;
+        List<Source.Field> variable = request.fields().stream()
+                .filter(field -> field.type().kind() == Type.Kind.VARCHAR
+                        || field.type().kind() == Type.Kind.BLOB
+                        || !field.type().children().isEmpty())
+                .toList();
+        if (variable.isEmpty()) {
+            return first;
+        }
+        String sizes = Sql.commas(variable, field -> "strlen(CAST(" + Sql.identifier(field.name()) + " AS VARCHAR))");
+        return "FROM (%s) QUALIFY sum(list_sum([%d, %s])) OVER (ROWS UNBOUNDED PRECEDING) <= %d"
+                .formatted(first, fixedBytes, sizes, request.bytes());
+    }
+
+    private String select(Function<Source.Field, String> value) {
+        return Sql.commas(request.fields(), field -> value.apply(field) + " AS " + Sql.identifier(field.name()));
+    }
+
+    private String valueOf(Source.Field field) {
+        Pin pin = request.pin();
+        try {
+            String constant = pin.constantOf(field.name(), field.type());
+            return constant != null
+                    ? constant
+                    : "TRY_CAST(#" + (pin.positionOf(field.name(), field.type()) + 1) + " AS "
+                            + field.type().sql() + ")";
+        } catch (ReckonException refused) {
+            // Only a scan of this column may fail the run, and there may be none.
+            return nothing(field);
+        }
+    }
+
+    private static String nothing(Source.Field field) {
+        return "CAST(NULL AS " + field.type().sql() + ")";
+    }
+}

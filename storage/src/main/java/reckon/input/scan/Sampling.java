@@ -1,0 +1,71 @@
+package reckon.input.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.input.pin.Pins;
+import reckon.input.site.InputSite.SampleRequest;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+
+/** A sample is the start of a few pieces, evenly spaced by rows. Reading further into a piece costs all before it. */
+public final class Sampling {
+    public static final int PLACES = 8;
+
+    private static final int ROWS = 16_384;
+    private static final int MAX_WHOLE_FILES = 32;
+
+    private static final long SOURCE_BYTES = 16 << 20;
+    private static final long RUN_BYTES = 128 << 20;
+
+    private record Place(int file, int piece) {}
+
+    private Sampling() {}
+
+    /** @param sources how many the run has */
+    public static List<SampleRequest> requests(String root, Source source, int sources) {
+        if (source.fields().isEmpty()) {
+            return List.of();
+        }
+        boolean whole = source.rows() <= ROWS && source.files().size() <= MAX_WHOLE_FILES;
+        List<Place> places = whole ? everyFile(source) : spread(source);
+        Pins pins = new Pins(source);
+        int rows = whole ? ROWS : ROWS / Math.max(1, places.size());
+        long bytes = Math.min(SOURCE_BYTES, RUN_BYTES / Math.max(1, sources)) / Math.max(1, places.size());
+        return places.stream()
+                .map(place -> new SampleRequest(
+                        root,
+                        source.spec().published(),
+                        pins.get(place.file()),
+                        source.fields(),
+                        place.piece(),
+                        rows,
+                        bytes))
+                .toList();
+    }
+
+    private static List<Place> everyFile(Source source) {
+        List<Place> places = new ArrayList<>();
+        for (int file = 0; file < source.files().size(); file++) {
+            if (source.files().get(file).rows() > 0) {
+                places.add(new Place(file, 0));
+            }
+        }
+        return places;
+    }
+
+    private static List<Place> spread(Source source) {
+        List<Place> places = new ArrayList<>();
+        long total = source.rows();
+        long before = 0;
+        int file = 0;
+        for (int place = 0; place < PLACES && total > 0; place++) {
+            long row = (2L * place + 1) * total / (2 * PLACES);
+            while (before + source.files().get(file).rows() <= row) {
+                before += source.files().get(file++).rows();
+            }
+            PinnedFile pinned = source.files().get(file);
+            places.add(new Place(file, (int) ((row - before) * pinned.pieces() / pinned.rows())));
+        }
+        return places.stream().distinct().toList();
+    }
+}

@@ -1,0 +1,160 @@
+package reckon.input.scan;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.columns.Batch;
+import reckon.columns.BatchStream;
+import reckon.columns.Queries;
+import reckon.columns.RowFilter;
+import reckon.input.store.PageCache;
+import reckon.input.store.Store;
+import reckon.parquet.Workspace;
+import reckon.plan.Column;
+import reckon.plan.Source;
+import reckon.plan.SourceSpec.Format;
+import reckon.plan.Split;
+import reckon.plan.night.FileRead;
+import reckon.plan.night.Scanned;
+
+/** Reads a task's splits in their order, and gives the rows that pass every filter. */
+public final class Scanner implements BatchStream {
+    /** Windows grow as the filters prove selective, so that about this many rows pass. */
+    private static final int BATCH_ROWS = 1 << 14;
+
+    private final Source source;
+    private final SplitQueue splits;
+    private final Selection selection;
+    private final Workspace workspace = Workspace.acquire();
+
+    private final List<FileRead> reads = new ArrayList<>();
+    private boolean closed;
+    private @Nullable OpenSplit current;
+
+    private long inputRows;
+    private long passedRows;
+    private long skippedRows;
+
+    public Scanner(
+            Store store, Source source, List<Split> splits, Selection selection, Queries queries, boolean cached) {
+        this.source = source;
+        this.splits = new SplitQueue(
+                store,
+                source,
+                splits,
+                cached,
+                (file, split) -> new OpenSplit(file, split, source, selection, workspace, queries));
+        this.selection = selection;
+    }
+
+    /**
+     * @param root the run's input, or its warehouse for a published source
+     * @param columns fields of the source, by name; the filters may read others too
+     * @param queries must be allowed to read {@link #readableFolders}
+     * @param cached whether to read through the {@link PageCache}
+     */
+    public static Scanner open(
+            String root,
+            Source source,
+            List<Split> splits,
+            List<Column> columns,
+            List<RowFilter> filters,
+            Queries queries,
+            boolean cached) {
+        // Whether a bad value fails the run must not depend on how a join was planned, or on what it found.
+        Comparator<RowFilter> fixedFirst =
+                Comparator.comparing(filter -> source.spec().format() == Format.CSV && !filter.isFixed());
+        return new Scanner(
+                Store.at(root, source.spec().published()).forOneThread(),
+                source,
+                splits,
+                new Selection(columns, filters.stream().sorted(fixedFirst).toList()),
+                queries,
+                cached);
+    }
+
+    /** Where the files lie that a scan of this root may leave to DuckDB. Samples lie there too. */
+    public static List<Path> readableFolders(String root) {
+        return Store.at(root, false).folders();
+    }
+
+    /** The rows read or skipped so far, before any filter. */
+    public long inputRows() {
+        return inputRows + skippedRows;
+    }
+
+    /** What it has read so far, of the source with this index in the plan. */
+    public Scanned scanned(int index) {
+        // A scan under a limit stops in the middle of a split.
+        Stream<FileRead> unfinished = Stream.ofNullable(current).map(OpenSplit::hashed);
+        return new Scanned(index, Stream.concat(reads.stream(), unfinished).toList());
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        while (splits.hasMore()) {
+            current = splits.current();
+            try {
+                Batch batch = nextOf(current);
+                if (batch != null) {
+                    return batch;
+                }
+            } catch (RuntimeException e) {
+                throw splits.failure(e);
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Batch nextOf(OpenSplit split) {
+        int rows;
+        Batch batch;
+        try {
+            rows = split.advance(windowRows());
+            batch = rows == 0 ? null : selection.apply(split, rows);
+            if (rows == 0) {
+                finish(split);
+            }
+        } finally {
+            // If the file was rewritten under us, that is the cause of any other failure.
+            split.checkUnchanged();
+        }
+        inputRows += rows;
+        passedRows += batch == null ? 0 : batch.rows();
+        if (rows == 0) {
+            skippedRows += split.skippedRows();
+            current = null;
+            splits.moveOn();
+        }
+        return batch;
+    }
+
+    private void finish(OpenSplit split) {
+
+        if (source.spec().format() == Format.PARQUET && !source.spec().published()) {
+            split.hashShareOf(splits.split());
+        }
+        reads.add(split.hashed());
+    }
+
+    private int windowRows() {
+        return Math.clamp(BATCH_ROWS * inputRows / (passedRows + 1), BATCH_ROWS, Selection.MAX_WINDOW_ROWS);
+    }
+
+    @Override
+    public void close() {
+        try (splits) {
+            if (current != null) {
+                reads.add(current.hashed());
+            }
+            current = null;
+            if (!closed) {
+                closed = true;
+                workspace.release();
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package reckon.input.scan;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.BiFunction;
+import reckon.input.Failures;
+import reckon.input.Parallel;
+import reckon.input.pin.Pin;
+import reckon.input.pin.Pins;
+import reckon.input.store.HashedFile;
+import reckon.input.store.Store;
+import reckon.input.table.DeletedRows;
+import reckon.input.table.TableSource;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Split;
+
+/**
+ * Opens a scan's splits early, so that their first bytes are on their way while the current one is decoded. Of a folder
+ * that is the next split. Of a bucket it is as many as fill the window, and their footers are read side by side.
+ */
+final class SplitQueue implements AutoCloseable {
+    /** A parsed footer takes about so much for each column of each row group. */
+    private static final long CHUNK_BYTES = 400;
+
+    /** The buffers of a split that waits for its turn. */
+    private static final long SPLIT_BYTES = 2 << 20;
+
+    /** A file whose fingerprint is checked and whose footer is read. */
+    record Opened(Pin pin, HashedFile file, Pieces pieces) {}
+
+    private final Store store;
+    private final Source source;
+    private final Pins pins;
+    private final List<Split> splits;
+    private final boolean cached;
+    private final BiFunction<Opened, Split, OpenSplit> start;
+    private final Deque<Future<Opened>> opening = new ArrayDeque<>();
+    private final Deque<OpenSplit> started = new ArrayDeque<>();
+    private int position;
+    private long aheadBytes;
+
+    SplitQueue(
+            Store store,
+            Source source,
+            List<Split> splits,
+            boolean cached,
+            BiFunction<Opened, Split, OpenSplit> start) {
+        this.store = store;
+        this.source = source;
+        this.splits = splits;
+        this.cached = cached;
+        this.start = start;
+        pins = new Pins(source);
+    }
+
+    boolean hasMore() {
+        return position < splits.size();
+    }
+
+    Split split() {
+        return splits.get(position);
+    }
+
+    /** To be asked at every batch, since the window may have got room. */
+    OpenSplit current() {
+        openAhead();
+        while (position + started.size() < splits.size() && (started.size() < 2 || wantsMore())) {
+            int index = position + started.size();
+            try {
+                Opened opened = opening.isEmpty() ? open(index) : Parallel.await(opening.removeFirst());
+                started.add(start.apply(opened, splits.get(index)));
+            } catch (RuntimeException e) {
+                throw failure(index, e);
+            }
+        }
+        return started.getFirst();
+    }
+
+    private boolean wantsMore() {
+        return !opening.isEmpty()
+                && opening.getFirst().isDone()
+                && store.window().orElseThrow().hasRoom();
+    }
+
+    private void openAhead() {
+        long roomBytes = store.window().map(window -> window.bytes() * 2 / 3).orElse(0L);
+        while (position + started.size() + opening.size() < splits.size()
+                && roomBytes > 0
+                && (aheadBytes < roomBytes || started.size() + opening.size() < 2)) {
+            int index = position + started.size() + opening.size();
+            aheadBytes += bytesOf(index);
+            FutureTask<Opened> task = new FutureTask<>(() -> open(index));
+            opening.add(task);
+            Thread.ofVirtual().name("input-opening").start(task);
+        }
+    }
+
+    private long bytesOf(int index) {
+        long chunks = (long) source.files().get(splits.get(index).file()).pieces()
+                * source.fields().size();
+        return SPLIT_BYTES + CHUNK_BYTES * chunks;
+    }
+
+    private Opened open(int index) {
+        Pin pin = pins.get(splits.get(index).file());
+        HashedFile file = new HashedFile(store, pin.entryIn(store));
+        try {
+            if (!cached) {
+                file.bypassCache();
+            }
+            Pieces pieces = Pieces.of(pin, file);
+            if (pieces instanceof ParquetPieces
+                    && !source.spec().published()
+                    && splits.get(index).firstPiece() == 0) {
+                file.noteParts();
+            }
+            Optional<Integer> published = pins.checksumOf(splits.get(index).file());
+            if (published.isPresent()
+                    && !(pieces instanceof ParquetPieces parquet && parquet.checksEveryPage())
+                    && file.checksum() != published.get()) {
+                throw new Failures.Changed("it no longer has the bytes that were published. Restore it from a backup");
+            }
+            var deletes =
+                    TableSource.Extras.of(source, splits.get(index).file()).deletes();
+            if (!deletes.isEmpty()) {
+                ((ParquetPieces) pieces).leaveOut(DeletedRows.of(store, deletes));
+            }
+            return new Opened(pin, file, pieces);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Closes the current split. */
+    void moveOn() {
+        started.getFirst().close();
+        started.removeFirst();
+        aheadBytes -= bytesOf(position++);
+    }
+
+    /** What the user is told of a failure in the current split. */
+    RuntimeException failure(RuntimeException cause) {
+        return failure(position, cause);
+    }
+
+    private RuntimeException failure(int index, RuntimeException cause) {
+        Source.PinnedFile file = source.files().get(splits.get(index).file());
+        return Failures.of(file.path(), ReckonException.Kind.UNREADABLE, cause);
+    }
+
+    /** An object that is only opened holds nothing. The last split goes first, or it would be given the others' room. */
+    @Override
+    public void close() {
+        position = splits.size();
+        opening.forEach(task -> task.cancel(true));
+        opening.clear();
+        if (!started.isEmpty()) {
+            try {
+                started.removeLast().close();
+            } finally {
+                close();
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Reads the rows of a task's splits through its filters. */
+package reckon.input.scan;

@@ -1,0 +1,54 @@
+package reckon.input.site;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import reckon.input.catalog.AgreedFile;
+import reckon.input.csv.CsvDialect;
+
+/**
+ * Chooses the CSV files whose values decide the types: a few, and one of each dialect. A file that is chosen among all
+ * of a source's is also chosen among those of each site that holds it, so the types do not depend on where files lie.
+ */
+public final class CsvVoters {
+    static final int COUNT = 8;
+
+    private static final long SCATTER = 0x9E3779B97F4A7C15L;
+
+    private CsvVoters() {}
+
+    /** By a column's key, what the voters of a whole source found. Those that each site had besides do not count. */
+    public static Map<String, List<Layout.Field>> votesOf(List<AgreedFile> files) {
+        return among(
+                        files,
+                        file -> file.file().path(),
+                        AgreedFile::hasRows,
+                        file -> Objects.requireNonNull(file.layout().csv()))
+                .stream()
+                .flatMap(voter -> voter.layout().fields().stream())
+                .collect(Collectors.groupingBy(field -> Layout.keyOf(field.name())));
+    }
+
+    static <T> List<T> among(
+            List<T> files, Function<T, String> path, Predicate<T> hasRecords, Function<T, CsvDialect> dialect) {
+        Comparator<T> order = Comparator.<T, Boolean>comparing(file -> !hasRecords.test(file))
+                .thenComparingLong(file -> path.apply(file).hashCode() * SCATTER)
+                .thenComparing(path);
+        List<T> sorted = files.stream().sorted(order).toList();
+        Set<CsvDialect> seen = new HashSet<>();
+        List<T> voters = new ArrayList<>();
+        for (T file : sorted) {
+            if (seen.add(dialect.apply(file)) || voters.size() < COUNT) {
+                voters.add(file);
+            }
+        }
+        return voters;
+    }
+}

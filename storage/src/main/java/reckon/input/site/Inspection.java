@@ -1,0 +1,173 @@
+package reckon.input.site;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import reckon.input.Failures;
+import reckon.input.Parallel;
+import reckon.input.csv.Unpacked;
+import reckon.input.pin.ETags;
+import reckon.input.pin.ReadHash;
+import reckon.input.store.OpenFile;
+import reckon.input.store.Store;
+import reckon.parquet.ByteRange;
+import reckon.plan.Lists;
+import reckon.plan.night.FileRead;
+
+/**
+ * Asks a site whether it has some files, and what they hold. A file is unchanged if the same copy has the same stamp. In
+ * every other case its bytes decide.
+ *
+ * @param mayRead false to go by stamps alone
+ */
+public record Inspection(String root, List<Wanted> files, boolean mayRead) {
+    /** What the time for a digest of a whole file is reckoned by. */
+    private static final long LARGE_FILE_BYTES = 8L << 30;
+
+    /**
+     * @param version the ETag that it had when it was read, or empty
+     * @param starts the lengths of those of its starts, unpacked, of which digests are wanted
+     * @param mayGrow whether to look for its writer
+     * @param digest if one of all its bytes is wanted
+     */
+    public record Wanted(
+            String path,
+            List<FileRead> reads,
+            String version,
+            List<Long> starts,
+            boolean mayGrow,
+            @Nullable Digest digest) {
+        public Wanted(String path, List<FileRead> reads, String version, List<Long> starts) {
+            this(path, reads, version, starts, false, null);
+        }
+
+        public Wanted(String path, List<FileRead> reads) {
+            this(path, reads, "", List.of());
+        }
+    }
+
+    /** @param bytes how many there are thought to be */
+    public record Digest(String algorithm, long bytes) {}
+
+    /**
+     * @param asRead without reading, whether the run read this very copy; else whether it has every byte that the run read
+     * @param checksum empty unless a digest was wanted
+     * @param failure if there is one, the rest says nothing
+     */
+    public record Found(
+            String path,
+            long bytes,
+            long modifiedMillis,
+            String version,
+            boolean asRead,
+            boolean beingWritten,
+            List<Unpacked.Start> starts,
+            String checksum,
+            @Nullable Unreadable failure) {}
+
+    private record Present(Store.Entry entry, Wanted wanted) {}
+
+    /** The most that the site may have to read. */
+    public long bytesToRead() {
+        return !mayRead
+                ? 0
+                : files.stream()
+                        .mapToLong(file -> file.reads().stream()
+                                        .mapToLong(ReadHash::bytesOf)
+                                        .sum()
+                                + (file.digest() == null ? 0 : file.digest().bytes())
+                                + file.starts().stream()
+                                        .mapToLong(bytes -> Math.min(bytes, LARGE_FILE_BYTES))
+                                        .sum())
+                        .sum();
+    }
+
+    /** @param check throws if the root or one of these files is off limits */
+    List<Found> answer(Store store, Consumer<List<Store.Entry>> check) {
+        check.accept(List.of());
+        Queue<Found> failed = new ConcurrentLinkedQueue<>();
+        List<Present> present = Parallel.map(
+                        files,
+                        store.parallelism(),
+                        file -> reading(file, () -> store.find(file.path()), failed)
+                                .flatMap(entry -> entry)
+                                .map(entry -> new Present(entry, file)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+        check.accept(present.stream().map(Present::entry).toList());
+        Set<String> written = store.beingWritten(present.stream()
+                .filter(file -> file.wanted().mayGrow())
+                .map(Present::entry)
+                .toList());
+        List<Optional<Found>> found = Parallel.map(
+                present,
+                store.parallelism(),
+                file -> reading(file.wanted(), () -> examine(store, file.entry(), file.wanted(), written), failed));
+        return Stream.concat(found.stream().flatMap(Optional::stream), failed.stream())
+                .toList();
+    }
+
+    private static <T> Optional<T> reading(Wanted file, Supplier<T> work, Queue<Found> failed) {
+        return Unreadable.unless(
+                file.path(),
+                () -> Failures.reading(file.path(), work),
+                failure -> failed.add(new Found(file.path(), 0, 0, "", false, false, List.of(), "", failure)));
+    }
+
+    private Found examine(Store store, Store.Entry entry, Wanted wanted, Set<String> written) {
+        List<Unpacked.Start> starts = Lists.map(wanted.starts(), bytes -> {
+            try (OpenFile file = store.open(entry)) {
+                return Unpacked.startOf(file, bytes);
+            }
+        });
+        return new Found(
+                entry.path(),
+                entry.bytes(),
+                entry.modifiedMillis(),
+                entry.version(),
+                isAsRead(store, entry, wanted),
+                written.contains(entry.path()),
+                starts,
+                wanted.digest() == null ? "" : checksumOf(store, entry, wanted.digest()),
+                null);
+    }
+
+    private static String checksumOf(Store store, Store.Entry entry, Digest digest) {
+        try (OpenFile file = store.open(entry)) {
+            file.foresee(List.of(List.of(new ByteRange(0, file.size()))));
+            return HexFormat.of().formatHex(file.digest(digest.algorithm(), 0, file.size()));
+        }
+    }
+
+    private boolean isAsRead(Store store, Store.Entry entry, Wanted wanted) {
+        if (wanted.reads().isEmpty() && wanted.version().isEmpty()) {
+            return true;
+        }
+        String stamp = store.stamp(entry);
+        List<FileRead> ofOtherCopies = wanted.reads().stream()
+                .filter(read -> !read.stamp().equals(stamp))
+                .toList();
+        if (!mayRead) {
+            return ofOtherCopies.size() < wanted.reads().size();
+        }
+        try (OpenFile file = store.open(entry)) {
+            return ofOtherCopies.stream().allMatch(read -> ReadHash.matches(read, file))
+                    && !differsInUnreadBytes(entry, wanted, file);
+        }
+    }
+
+    /** Of those, only the former ETag tells. */
+    private static boolean differsInUnreadBytes(Store.Entry entry, Wanted wanted, OpenFile file) {
+        return file.isVersioned()
+                && !ReadHash.coverAll(wanted.reads(), file.size())
+                && ETags.showChange(wanted.version(), wanted.reads(), entry.version(), file);
+    }
+}

@@ -1,0 +1,144 @@
+package reckon.input.store;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.input.fetch.Prefetch;
+import reckon.input.fetch.Window;
+import reckon.input.pin.ETags;
+import reckon.parquet.ByteRange;
+import reckon.s3.Download;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+
+/** One version of an object. What is foreseen is fetched ahead; any other read is a request of its own. */
+final class BucketFile implements OpenFile {
+    /** A shorter read brings its surroundings, so that a footer and its length, or a head and its mark, take one request. */
+    private static final int NEAR_BYTES = 64 << 10;
+
+    private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+    private final S3Store s3;
+    private final S3Address address;
+    private final String version;
+    private final long size;
+    private final Window window;
+    private final List<SparseCopy> copies = new ArrayList<>();
+    private @Nullable Prefetch foreseen;
+    private long nearStart;
+    private byte[] near = {};
+
+    BucketFile(S3Store s3, S3Address address, String version, long size, Window window) {
+        this.s3 = s3;
+        this.address = address;
+        this.version = version;
+        this.size = size;
+        this.window = window;
+    }
+
+    private Download fetch(ByteRange range) {
+        return s3.read(address, version, range.start(), (int) range.length());
+    }
+
+    @Override
+    public long size() {
+        return size;
+    }
+
+    @Override
+    public void foresee(List<List<ByteRange>> steps) {
+        forget();
+        if (near.length < size) {
+            foreseen = new Prefetch(steps, size, window, this::fetch);
+        }
+    }
+
+    private void forget() {
+        if (foreseen != null) {
+            foreseen.close();
+            foreseen = null;
+        }
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) {
+        if (offset >= nearStart && offset + target.remaining() <= nearStart + near.length) {
+            target.put(near, (int) (offset - nearStart), target.remaining());
+            return;
+        }
+        long at = foreseen == null ? offset : foreseen.read(offset, target);
+        if (target.hasRemaining() && target.remaining() < NEAR_BYTES && at + target.remaining() <= size) {
+            long start = Math.min(at, Math.max(0, size - NEAR_BYTES));
+            ByteBuffer around = ByteBuffer.allocate((int) Math.min(size, NEAR_BYTES));
+            request(start, around);
+            nearStart = start;
+            near = around.array();
+            read(at, target);
+        } else {
+            request(at, target);
+        }
+    }
+
+    private void request(long offset, ByteBuffer target) {
+        for (long at = offset; target.hasRemaining(); ) {
+            int length = Math.min(target.remaining(), MAX_REQUEST_BYTES);
+            try (Download bytes = fetch(new ByteRange(at, at + length))) {
+                bytes.copy(0, length, target);
+            }
+            at += length;
+        }
+    }
+
+    @Override
+    public boolean isVersioned() {
+        return true;
+    }
+
+    @Override
+    public Optional<Long> partBytes() {
+        int parts = ETags.partsOf(version);
+        return parts < 2
+                ? Optional.empty()
+                : s3.bytesOfPart(address, version, 1)
+                        .filter(first -> first > 0 && Math.ceilDiv(size, first) == parts)
+                        .filter(first -> parts == 2
+                                || s3.bytesOfPart(address, version, parts)
+                                        .equals(Optional.of(size - first * (parts - 1))));
+    }
+
+    @Override
+    public boolean isLocal() {
+        return false;
+    }
+
+    @Override
+    public Path localPath(List<ByteRange> ranges) {
+        SparseCopy copy = new SparseCopy();
+        copies.add(copy);
+        List<ByteRange> merged = ByteRange.merged(ranges, size);
+
+        // The scan's own window may be full of later files.
+        try (OpenFile source = new BucketFile(s3, address, version, size, new Window())) {
+            source.foresee(merged.stream().map(List::of).toList());
+            copy.write(source, merged);
+            return copy.path;
+        }
+    }
+
+    @Override
+    public Optional<SparseCopy> copyAt(Path localPath) {
+        return copies.stream().filter(copy -> copy.path.equals(localPath)).findFirst();
+    }
+
+    @Override
+    public void checkUnchanged() {}
+
+    @Override
+    public void close() {
+        forget();
+        copies.forEach(copy -> Scratch.delete(copy.path));
+    }
+}

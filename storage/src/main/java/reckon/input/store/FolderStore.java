@@ -1,0 +1,226 @@
+package reckon.input.store;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import reckon.input.catalog.PublishedFile;
+import reckon.input.site.Origin;
+import reckon.input.site.Unreadable;
+import reckon.plan.ReckonException;
+
+/** A local or mounted folder. Links are followed as long as they stay inside it. */
+public final class FolderStore implements Store {
+    private final Path root;
+
+    public FolderStore(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    @Override
+    public List<Entry> list(List<Glob> globs, Consumer<Unreadable> onForeign) {
+        SortedMap<String, Entry> found = new TreeMap<>();
+        try {
+            for (Glob glob : globs) {
+                // A folder that cannot be examined must not pass for an empty one.
+                if (!Files.notExists(root.resolve(glob.prefix()))) {
+                    Listing listing = new Listing(this, glob, root.toRealPath().toString());
+                    visit(confined(glob.prefix()), glob.prefix(), glob, listing);
+                    found.putAll(listing.checked(log -> explore(log, listing), 1, onForeign));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return List.copyOf(found.values());
+    }
+
+    private void explore(String log, Listing listing) {
+        if (!Files.isDirectory(root.resolve(log))) {
+            return;
+        }
+        listing.notice(log);
+        if (log.startsWith(Listing.UP) && !Files.isReadable(root.resolve(log))) {
+            return;
+        }
+        try (Stream<Path> children = Files.list(root.resolve(log))) {
+            children.forEach(child -> listing.notice(log + child.getFileName()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void visit(Path location, String path, Glob glob, Listing found) throws IOException {
+        found.pass(path);
+        boolean matches = glob.matches(path);
+        if (!matches && !path.isEmpty() && !glob.mayMatchIn(path)) {
+            return;
+        }
+        BasicFileAttributes attributes;
+        try {
+            attributes = Files.readAttributes(location, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+        } catch (NoSuchFileException removedSinceTheListing) {
+            return;
+        }
+        if (attributes.isSymbolicLink()) {
+            // A link to a folder above it would be followed for ever.
+            if (matches || Files.isDirectory(location)) {
+                Path target = confined(path);
+                if (!isOnTheWay(target, path)) {
+                    visit(target, path, glob, found);
+                }
+            }
+        } else if (attributes.isRegularFile() && matches) {
+            listed(location, path, attributes).ifPresent(found::add);
+        } else if (attributes.isDirectory() && (path.isEmpty() || glob.mayMatchIn(path))) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(location)) {
+                for (Path child : children) {
+                    visit(child, (path.isEmpty() ? "" : path + "/") + child.getFileName(), glob, found);
+                }
+            }
+        }
+    }
+
+    /** @param real where it lies, once links are followed */
+    private Optional<Entry> listed(Path real, String path, BasicFileAttributes attributes) throws IOException {
+        String target = root.toRealPath().relativize(real).toString();
+        try {
+            long stamp = Origin.hashOf(stampOf(real));
+            Origin origin =
+                    target.equals(path) ? Origin.NONE.withStamp(stamp) : new Origin(stamp, target, linkAt(path), 0);
+            return Optional.of(new Entry(
+                    path, attributes.size(), attributes.lastModifiedTime().toMillis(), "", origin, real));
+        } catch (NoSuchFileException removedSinceTheListing) {
+            return Optional.empty();
+        }
+    }
+
+    private String linkAt(String path) throws IOException {
+        Path named = root.resolve(path);
+        return Files.isSymbolicLink(named)
+                ? named.resolveSibling(".")
+                        .toRealPath()
+                        .resolve(named.getFileName())
+                        .toString()
+                : "";
+    }
+
+    private boolean isOnTheWay(Path target, String path) throws IOException {
+        for (Path above = root.resolve(path).getParent();
+                above != null && above.startsWith(root);
+                above = above.getParent()) {
+            if (above.toRealPath().equals(target)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Path confined(String path) throws IOException {
+        Path real = root.resolve(path).toRealPath();
+        if (!real.startsWith(root.toRealPath())) {
+            throw new ReckonException(USAGE, path + " is a link to a place outside the run's input, " + root + ".");
+        }
+        return real;
+    }
+
+    @Override
+    public Optional<Entry> find(String path) {
+        try {
+            return Optional.of(Files.readAttributes(confined(path), BasicFileAttributes.class))
+                    .filter(BasicFileAttributes::isRegularFile)
+                    .map(attributes -> entryOf(path, attributes));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Entry entryOf(String path, BasicFileAttributes attributes) {
+        return new Entry(path, attributes.size(), attributes.lastModifiedTime().toMillis(), "");
+    }
+
+    @Override
+    public String stamp(Entry entry) {
+        try {
+            return stampOf(root.resolve(entry.path()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A tool can set the time of writing back, but not the time of the last change. */
+    private static String stampOf(Path file) throws IOException {
+        return new TreeMap<>(Files.readAttributes(file, "unix:ino,ctime,lastModifiedTime"))
+                .values()
+                .toString();
+    }
+
+    @Override
+    public Optional<Entry> find(PublishedFile file) {
+        try {
+            return Optional.of(
+                    entryOf(file.path(), Files.readAttributes(confined(file.path()), BasicFileAttributes.class)));
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public OpenFile open(Entry entry) {
+        try {
+            return new FolderFile(entry.place() == null ? confined(entry.path()) : entry.place(), entry);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Set<String> beingWritten(List<Entry> entries) {
+        if (entries.isEmpty()) {
+            return Set.of();
+        }
+        Writers writers = Writers.now();
+        return entries.stream()
+                .map(Entry::path)
+                .filter(path -> {
+                    try {
+                        return writers.write(confined(path));
+                    } catch (IOException gone) {
+                        return false;
+                    }
+                })
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public List<Path> folders() {
+        try {
+            return List.of(Files.exists(root) ? root.toRealPath() : root, Scratch.FOLDER);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public int parallelism() {
+        return 8;
+    }
+}

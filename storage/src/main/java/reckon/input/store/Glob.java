@@ -1,0 +1,172 @@
+package reckon.input.store;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+import reckon.input.catalog.Copies;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
+import reckon.plan.Wildcards;
+
+/**
+ * A path under the root with {@code *}, {@code ?}, {@code [..]} and {@code **}, as DuckDB matches them, or a folder. As in
+ * Spark, no wildcard matches a hidden name: writers keep unfinished and abandoned files under those.
+ */
+public final class Glob {
+    private static final int MAX_LENGTH = 4096;
+    private static final int MAX_STARS = 16;
+
+    /** At the start of a name. A folder such as {@code _day=1} is a key. */
+    private static final Pattern HIDDEN = Pattern.compile("\\.|_[^/=]*(?:/|\\z)");
+
+    private static final Pattern SPELLED_HIDDEN = Pattern.compile("\\[?[._]");
+    private static final Pattern PARQUET =
+            Pattern.compile("(?i)\\.(parquet|parq|pq)(\\.(gz|gzip|snappy|zst|zstd))?\\z");
+    private static final Pattern CSV = Pattern.compile("(?i)\\.csv(\\.(gz|zst))?\\z");
+
+    /** Notes, checksums and markers, which hold no rows. */
+    private static final Pattern NO_DATA = Pattern.compile(
+            "(?i)((^|/)(readme(\\.txt)?|success|done|(md5|sha\\d+)sums)|\\.(md|crc|md5|sha\\d+|done|ok)|_\\$folder\\$)\\z");
+
+    private final String text;
+    private final SourceSpec spec;
+
+    /** The names before the first wildcard, with a slash between them. */
+    private final String prefix;
+
+    private final Pattern files;
+    private final List<Pattern> folders = new ArrayList<>();
+    private final boolean isPlain;
+    private final boolean anyDepth;
+    private final boolean entersHiddenFolders;
+
+    public static List<Glob> allOf(SourceSpec spec) {
+        return spec.globs().stream().map(text -> new Glob(text, spec)).toList();
+    }
+
+    private Glob(String text, SourceSpec spec) {
+        this.text = text;
+        this.spec = spec;
+        List<String> names = namesOf(text);
+        int plain = (int) names.stream().takeWhile(name -> !Wildcards.in(name)).count();
+        prefix = String.join("/", names.subList(0, plain));
+        isPlain = plain == names.size();
+        anyDepth = names.contains("**") || isPlain;
+        String visible = "(?!" + HIDDEN + ")";
+        String anyFolders = "(?:" + visible + "[^/]*/)*";
+        String visibleFile = "(?![._])";
+        String anyFile = anyFolders + visibleFile + "[^/]+";
+        StringBuilder regex = new StringBuilder();
+        for (int i = 0; i < names.size(); i++) {
+            boolean last = i == names.size() - 1;
+            if (names.get(i).equals("**")) {
+                regex.append(last ? anyFile : anyFolders);
+            } else {
+                String name = (spellsHidden(names.get(i)) ? "" : last ? visibleFile : visible)
+                        + Wildcards.regexOf(names.get(i), "[^/]");
+                regex.append(name).append(last ? "" : "/");
+                if ((!last || isPlain) && folders.size() == i) {
+                    folders.add(compile(name));
+                }
+            }
+        }
+        if (isPlain) {
+            regex.append(names.isEmpty() ? anyFile : "(?:/" + anyFile + ")?");
+        }
+        files = compile(regex.toString());
+        entersHiddenFolders = names.stream().skip(folders.size()).anyMatch(Glob::spellsHidden);
+    }
+
+    private static boolean spellsHidden(String name) {
+        return SPELLED_HIDDEN.matcher(name).lookingAt();
+    }
+
+    /** Makes DuckDB read exactly this file, whatever characters its name has. */
+    public static String escape(String path) {
+        return path.replaceAll("[*?\\[]", "[$0]");
+    }
+
+    String prefix() {
+        return prefix;
+    }
+
+    public boolean matches(String path) {
+        return files.matcher(path).matches()
+                && !(isForeign(path) && NO_DATA.matcher(path).find());
+    }
+
+    /** Whether only its letter case or a packer's ending keeps a file from matching. */
+    public boolean nearlyMatches(String path) {
+        Pattern anyCase = Pattern.compile(files.pattern(), files.flags() | Pattern.CASE_INSENSITIVE);
+        return !isPlain
+                && !matches(path)
+                && Stream.of(path, Copies.unpacked(path)).anyMatch(anyCase.asMatchPredicate());
+    }
+
+    /** Whether a file that this path takes in as a folder has the name of another format. */
+    boolean isForeign(String path) {
+        Pattern data = spec.format() == SourceSpec.Format.CSV ? CSV : PARQUET;
+        return isPlain && !path.equals(prefix) && !data.matcher(path).find();
+    }
+
+    SourceSpec.Format format() {
+        return spec.format();
+    }
+
+    /** For a folder: a glob for its files with the usual extension. */
+    String explicit() {
+        return (prefix.isEmpty() ? "" : prefix + "/") + "**/*."
+                + format().name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Whether a file somewhere in this folder could match. */
+    boolean mayMatchIn(String folder) {
+        String[] names = folder.split("/");
+        for (int i = 0; i < names.length; i++) {
+            boolean open = i < folders.size()
+                    ? folders.get(i).matcher(names[i]).matches()
+                    : anyDepth
+                            && (entersHiddenFolders || !HIDDEN.matcher(names[i]).lookingAt());
+            if (!open) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public static List<String> namesOf(String text) {
+        List<String> names = new ArrayList<>(List.of(text.split("/")));
+        if (text.isEmpty()
+                || text.startsWith("/")
+                || text.contains("://")
+                || names.contains("..")
+                || text.contains("\0")) {
+            throw new ReckonException(
+                    USAGE, "The path '" + text + "' is outside the run's input. Paths are relative to --input.");
+        }
+        if (text.length() > MAX_LENGTH || text.chars().filter(c -> c == '*').count() > MAX_STARS) {
+            throw new ReckonException(
+                    USAGE, "A path may have at most " + MAX_LENGTH + " characters and " + MAX_STARS + " stars.");
+        }
+        names.removeIf(name -> name.isEmpty() || name.equals("."));
+        return names;
+    }
+
+    private Pattern compile(String regex) {
+        try {
+            return Pattern.compile(regex, Pattern.DOTALL);
+        } catch (PatternSyntaxException e) {
+            throw new ReckonException(USAGE, "The path '" + text + "' is no valid glob: " + e.getDescription(), e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return text;
+    }
+}

@@ -1,0 +1,144 @@
+package reckon.input.store;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import reckon.input.Failures;
+import reckon.input.Parallel;
+import reckon.plan.Json;
+import reckon.plan.ReckonException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Refuses files that their writer does not count, in the layouts that have no folder with a log. */
+final class Leftovers {
+    /** Databricks opens a write with the first, and names the files that it added and removed in the second. */
+    private static final Pattern MARK = Pattern.compile("(?:^|/)_(?:started|committed)_(?:vacuum)?\\d+\\z");
+
+    private static final Pattern WRITE_ID = Pattern.compile("-tid-(\\d+)-[^/]*\\z");
+
+    /** Hive pads the numbers of its writes to seven digits. Impala does not, and names each twice. */
+    private static final Pattern TRANSACTION = Pattern.compile(
+            "/((?:base_\\d{7}|(?:delete_)?delta_(?:\\d{7}_\\d{7}|(\\d{1,6})_\\2))(?:_\\d{4})?(?:_v\\d+)?)(?=/|\\z)");
+
+    private static final Pattern DUCKLAKE =
+            Pattern.compile("(?:^|/)ducklake-[-\\p{XDigit}]{36}(?:-delete)?\\.parquet\\z");
+
+    private record Commit(String mark, Set<String> added, Set<String> removed) {}
+
+    private final Store store;
+    private final String root;
+    private final SortedSet<String> marks = new TreeSet<>();
+
+    /** By the whole path of a table or partition, one of its transactions. */
+    private final SortedMap<String, String> transactions = new TreeMap<>();
+
+    /** @param root where the store's paths start */
+    Leftovers(Store store, String root) {
+        this.store = store;
+        this.root = "/" + root + "/";
+    }
+
+    /** Must see every name in the folders of the files that are read. */
+    void notice(String path) {
+        if (MARK.matcher(path).find()) {
+            marks.add(path);
+        }
+        String whole = root + path;
+        Matcher transaction = TRANSACTION.matcher(whole);
+        if (transaction.find()) {
+            transactions.putIfAbsent(whole.substring(0, transaction.start(1)), transaction.group(1));
+        }
+    }
+
+    void refuseAmong(Collection<String> files) {
+        for (String file : files) {
+            for (String folder = folderOf(root + file); !folder.isEmpty(); folder = folderOf(folder)) {
+                if (transactions.containsKey(folder)) {
+                    throw ofTable(file, "a transactional table of Hive, as " + transactions.get(folder) + " shows");
+                }
+            }
+            if (DUCKLAKE.matcher(file).find()) {
+                throw ofTable(file, "a DuckLake table");
+            }
+            if (file.endsWith("._COPYING_")) {
+                throw leftOver(file, "Hadoop has not finished copying it");
+            }
+        }
+        if (!marks.isEmpty()) {
+            refuseUncommitted(files);
+        }
+    }
+
+    private void refuseUncommitted(Collection<String> files) {
+        Set<String> folders = files.stream().map(Leftovers::folderOf).collect(Collectors.toSet());
+        List<String> committed = marks.stream()
+                .filter(mark -> folders.contains(folderOf(mark)) && mark.startsWith(folderOf(mark) + "_committed"))
+                .toList();
+        Set<String> added = new HashSet<>();
+        Map<String, String> removedBy = new HashMap<>();
+        for (Commit commit :
+                Parallel.map(committed, store.parallelism(), mark -> Failures.reading(mark, () -> read(mark)))) {
+            added.addAll(commit.added());
+            commit.removed().forEach(file -> removedBy.putIfAbsent(file, commit.mark()));
+        }
+        for (String file : files) {
+            if (removedBy.containsKey(file)) {
+                throw leftOver(file, "Databricks has removed it from the table, as " + removedBy.get(file) + " says");
+            }
+            Matcher write = WRITE_ID.matcher(file);
+            if (write.find() && !added.contains(file)) {
+                String commit = folderOf(file) + "_committed_" + write.group(1);
+                if (marks.contains(commit) || marks.contains(folderOf(file) + "_started_" + write.group(1))) {
+                    throw leftOver(file, "Databricks has not committed it in " + commit);
+                }
+            }
+        }
+    }
+
+    private Commit read(String mark) {
+        Store.Entry entry = store.find(mark).orElseThrow(() -> new Failures.Changed("it was deleted"));
+        try (OpenFile file = store.open(entry)) {
+            JsonNode commit = Json.TEXT.readTree(file.read(0, Math.toIntExact(file.size())));
+            return new Commit(mark, pathsIn(commit.path("added"), mark), pathsIn(commit.path("removed"), mark));
+        } catch (JacksonException e) {
+            throw new ReckonException(
+                    DATA, mark + " is no whole commit of Databricks, so it is not known which files count.", e);
+        }
+    }
+
+    private static Set<String> pathsIn(JsonNode names, String mark) {
+        return names.valueStream().map(name -> folderOf(mark) + name.asString()).collect(Collectors.toSet());
+    }
+
+    /** With its slash. */
+    private static String folderOf(String path) {
+        return path.substring(0, path.lastIndexOf('/', path.length() - 2) + 1);
+    }
+
+    private static ReckonException ofTable(String file, String table) {
+        return new ReckonException(
+                DATA,
+                file + " belongs to " + table + ". Only that table's catalog knows which files and rows count."
+                        + " Export the table to plain Parquet files in another folder.");
+    }
+
+    private static ReckonException leftOver(String file, String reason) {
+        return new ReckonException(
+                DATA,
+                file + " does not count: " + reason
+                        + ". Wait if its writer is still at work, and otherwise delete it.");
+    }
+}

@@ -1,0 +1,182 @@
+package reckon.input.store;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import reckon.input.Parallel;
+import reckon.input.site.Unreadable;
+import reckon.plan.ReckonException;
+import reckon.plan.SourceSpec;
+
+/** The files that one glob finds in a store, unless reading just those would give a wrong table. */
+final class Listing {
+    /** Each takes a few kilobytes of the leader's memory while a run is admitted. */
+    static final int MAX_FILES = 500_000;
+
+    private static final int MAX_NAMED = 5;
+
+    /** Only its log says which files of such a table are current, and which of their rows are deleted. */
+    private record TableFormat(String name, String log, Pattern entry, String wayOn) {
+        TableFormat(String name, String log, Pattern entry) {
+            this(name, log, entry, "Export the table to plain Parquet files in another folder.");
+        }
+    }
+
+    /** Its partitions have any names, as {@code 2027/01/04}. */
+    private static final TableFormat HUDI = new TableFormat("a Hudi table", ".hoodie/", Pattern.compile(""));
+
+    private static final int HUDI_LEVELS = 4;
+
+    /** The one that writes CSV too. */
+    private static final TableFormat SPARK_STREAM =
+            new TableFormat("the output of a Spark stream", "_spark_metadata/", Pattern.compile(""));
+
+    private static final List<TableFormat> TABLE_FORMATS = List.of(
+            new TableFormat("a Delta table", "_delta_log/", Pattern.compile("")),
+            new TableFormat(
+                    "an Iceberg table",
+                    "metadata/",
+                    Pattern.compile("\\.metadata\\.json|^version-hint\\.text"),
+                    "Read it with iceberg_scan."),
+            HUDI,
+            new TableFormat("a Paimon table", "snapshot/", Pattern.compile("^snapshot-\\d+$")),
+            SPARK_STREAM);
+
+    /** What such tables call the folders between their own and their files. */
+    private static final Pattern INSIDE_A_TABLE = Pattern.compile("[^=]+=.*|data|bucket-\\d+");
+
+    static final String UP = "../";
+
+    private final Glob glob;
+    private final String root;
+    private final Leftovers leftovers;
+    private final SortedMap<String, Store.Entry> found = new TreeMap<>();
+    private final Set<String> logs = ConcurrentHashMap.newKeySet();
+
+    /** @param root where the store's paths start */
+    Listing(Store store, Glob glob, String root) {
+        this.leftovers = new Leftovers(store, root);
+        this.root = root;
+        this.glob = glob;
+    }
+
+    void add(Store.Entry entry) {
+        found.put(entry.path(), entry);
+        if (found.size() > MAX_FILES) {
+            throw new ReckonException(
+                    DATA, "More than " + MAX_FILES + " files match '" + glob + "'. Merge them, or split the run.");
+        }
+    }
+
+    /** Is told of every name that the search comes across, whether it matches or not. */
+    void pass(String path) {
+        leftovers.notice(path);
+    }
+
+    /** Takes note of a path if it belongs to a table's log. A folder's ends in a slash. Any thread may call it. */
+    void notice(String path) {
+        for (TableFormat format : TABLE_FORMATS) {
+            int at = path.lastIndexOf(format.log());
+            int end = at + format.log().length();
+            if (at >= 0
+                    && (at == 0 || path.charAt(at - 1) == '/')
+                    && format.entry().matcher(path.substring(end)).find()) {
+                logs.add(path.substring(0, end));
+            }
+        }
+    }
+
+    /**
+     * @param explore sees to it that what a folder holds, if there is one, has been {@link #notice noticed}
+     * @param threads how many may call it at once
+     */
+    SortedMap<String, Store.Entry> checked(Consumer<String> explore, int threads, Consumer<Unreadable> onForeign) {
+        found.values().removeIf(this::marksFolder);
+        // A file that is named in full is the user's own choice.
+        if (!found.containsKey(glob.prefix())) {
+            refuseTables(explore, threads);
+            leftovers.refuseAmong(found.keySet());
+        }
+        List<String> others = found.keySet().stream().filter(glob::isForeign).toList();
+        if (!others.isEmpty()) {
+            String named = String.join(", ", others.subList(0, Math.min(others.size(), MAX_NAMED)))
+                    + (others.size() > MAX_NAMED ? " and " + (others.size() - MAX_NAMED) + " more" : "");
+            String refusal = "The folder '" + glob + "' also holds " + named + ", which by name is no " + glob.format()
+                    + " file. Move it away, start its name with _, or choose files with a glob such as '"
+                    + glob.explicit() + "'.";
+            onForeign.accept(new Unreadable(others.getFirst(), DATA, refusal, false, false));
+            found.keySet().removeIf(glob::isForeign);
+        }
+        return found;
+    }
+
+    /** An object store has no folders, so tools write an empty object for each. */
+    private boolean marksFolder(Store.Entry entry) {
+        String path = entry.path();
+        return entry.bytes() == 0
+                && (path.endsWith("_$folder$")
+                        || !found.subMap(path + "/", path + (char) ('/' + 1)).isEmpty());
+    }
+
+    private void refuseTables(Consumer<String> explore, int threads) {
+        SortedSet<String> folders = new TreeSet<>(List.of("", glob.prefix().isEmpty() ? "" : glob.prefix() + "/"));
+        String up = UP;
+        for (String name : List.of(root.split("/")).reversed()) {
+            if (!INSIDE_A_TABLE.matcher(name).matches()) {
+                break;
+            }
+            folders.add(up);
+            up += UP;
+        }
+        for (String path : found.values().stream()
+                .flatMap(entry -> Stream.of(entry.path(), entry.origin().target()))
+                .toList()) {
+            int slash = path.lastIndexOf('/');
+            for (; slash > 0; slash = path.lastIndexOf('/', slash - 1)) {
+                folders.add(path.substring(0, slash + 1));
+            }
+        }
+        List<TableFormat> formats = glob.format() == SourceSpec.Format.CSV ? List.of(SPARK_STREAM) : TABLE_FORMATS;
+        Parallel.map(
+                        formats,
+                        threads,
+                        format -> refusalOf(format, format.equals(HUDI) ? withFoldersAbove(folders) : folders, explore))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst()
+                .ifPresent(refusal -> {
+                    throw new ReckonException(DATA, refusal);
+                });
+    }
+
+    private SortedSet<String> withFoldersAbove(SortedSet<String> folders) {
+        SortedSet<String> all = new TreeSet<>(folders);
+        long levels = Stream.of(root.split("/"))
+                .filter(name -> !name.isEmpty())
+                .limit(HUDI_LEVELS)
+                .count();
+        IntStream.rangeClosed(1, (int) levels).forEach(level -> all.add(UP.repeat(level)));
+        return all;
+    }
+
+    private Optional<String> refusalOf(TableFormat format, SortedSet<String> folders, Consumer<String> explore) {
+        folders.forEach(folder -> explore.accept(folder + format.log()));
+        return folders.stream()
+                .filter(folder -> logs.contains(folder + format.log()))
+                .findFirst()
+                .map(folder -> "'" + glob + "' reads from " + format.name() + ", as " + folder + format.log()
+                        + " shows. Its folder also holds removed and uncommitted rows, which Reckon cannot tell from"
+                        + " the current ones. " + format.wayOn());
+    }
+}

@@ -1,0 +1,86 @@
+package reckon.input.table;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import reckon.input.Failures;
+import reckon.input.Parallel;
+import reckon.input.catalog.InputFiles;
+import reckon.input.site.Inspection;
+import reckon.input.store.OpenFile;
+import reckon.input.store.Store;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.s3.S3Address;
+import reckon.s3.S3Store;
+
+/** Each file is looked for through the site first, which refuses what lies beyond the node's roots. */
+public record TableFolder(InputFiles input) implements TableStore {
+    @Override
+    public String root() {
+        return input.root();
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        var _ = input.sizesOf(List.of(folder));
+        return Lists.map(Failures.reading(folder, () -> namesIn(folder)), name -> folder + "/" + name);
+    }
+
+    private List<String> namesIn(String folder) {
+        if (S3Address.matches(root())) {
+            S3Address address = S3Address.parse(root()).resolve(folder);
+            return S3Store.shared().list(address.bucket(), address.folderPrefix()).stream()
+                    .map(object -> object.address()
+                            .key()
+                            .substring(address.folderPrefix().length()))
+                    .filter(name -> !name.contains("/"))
+                    .toList();
+        }
+        try (Stream<Path> files = Files.list(Path.of(root(), folder))) {
+            return files.map(file -> String.valueOf(file.getFileName())).toList();
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return List.of();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public byte[] read(String path) {
+        Inspection.Found found = find(List.of(path)).getFirst();
+        Store.Entry entry = new Store.Entry(path, found.bytes(), found.modifiedMillis(), found.version());
+        return Failures.reading(path, () -> {
+            try (OpenFile file = Store.at(root(), false).open(entry)) {
+                return file.read(0, Math.toIntExact(file.size()));
+            }
+        });
+    }
+
+    List<Inspection.Found> find(List<String> paths) {
+        Map<String, Inspection.Found> found = input.look(paths, _ -> List.of(), false);
+        return Lists.map(paths, path -> Optional.ofNullable(found.get(path)).orElseThrow(() -> missing(path)));
+    }
+
+    /** In the order of the paths. */
+    public static List<Store.Entry> entries(Store store, List<String> paths) {
+        return Parallel.map(
+                paths,
+                store.parallelism(),
+                path -> Failures.reading(path, () -> store.find(path)).orElseThrow(() -> missing(path)));
+    }
+
+    private static ReckonException missing(String path) {
+        return new ReckonException(
+                DATA, path + " is missing, though its table names it. Its snapshot may have expired.");
+    }
+}

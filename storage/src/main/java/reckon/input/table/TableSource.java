@@ -1,0 +1,156 @@
+package reckon.input.table;
+
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import reckon.input.Database;
+import reckon.input.catalog.AgreedFile;
+import reckon.input.catalog.InputFiles;
+import reckon.input.catalog.ReadOptions;
+import reckon.input.pin.Pins;
+import reckon.input.site.InputSite.Survey;
+import reckon.input.site.InputSite.SurveyRequest;
+import reckon.input.site.Layout;
+import reckon.input.site.Origin;
+import reckon.plan.Expr;
+import reckon.plan.Json;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.SourceSpec;
+
+/**
+ * Pins one snapshot of a table as a source of Parquet files. Its metadata file and its files of deletes are pinned too,
+ * without pieces to scan. So the run's record names the snapshot, and another snapshot is another input.
+ */
+public final class TableSource {
+    private static final String EXTRAS = "table.";
+
+    /** @param constants SQL for the columns that the file lacks, by {@link Layout#keyOf key} */
+    public record Extras(SortedMap<String, String> constants, List<TableFile.Deletes> deletes) {
+        private static final Extras NONE = new Extras(new TreeMap<>(), List.of());
+
+        public static Extras of(Source source, int file) {
+            String json = source.dialect().get(EXTRAS + file);
+            return json == null ? NONE : Json.TEXT.readValue(json, Extras.class);
+        }
+    }
+
+    private final SourceSpec spec;
+    private final TableFolder folder;
+    private final Database database;
+    private final Tables.Snapshot snapshot;
+
+    public TableSource(SourceSpec spec, Tables tables, InputFiles input, Database database) {
+        this.spec = spec;
+        this.database = database;
+        folder = new TableFolder(input);
+        Map<String, String> options = new TreeMap<>(spec.options());
+        options.remove(SourceSpec.TABLE);
+        options.replaceAll((_, sql) -> database.text(sql));
+        snapshot = tables.open(spec.globs().getFirst(), options, folder);
+        Layout.checkDistinct(Lists.map(snapshot.fields(), TableField::name), snapshot.metadataFile());
+    }
+
+    /** Its columns, and no file. */
+    public Source outline() {
+        return new Source(spec, fields(Map.of()), List.of(), new TreeMap<>());
+    }
+
+    /** Only the files that may hold a passing row are opened. */
+    public Source pin(Expr filter) {
+        SortedMap<String, TableFile> listed = new TreeMap<>();
+        for (TableFile file : snapshot.files(filter)) {
+            if (listed.put(file.path(), file) != null) {
+                throw new ReckonException(DATA, file.path() + " is in its table twice, so its rows would be too.");
+            }
+        }
+        SourceSpec data = new SourceSpec(
+                SourceSpec.Format.PARQUET,
+                List.copyOf(listed.keySet()),
+                new TreeMap<>(Map.of(SourceSpec.TABLE, "true", "union_by_name", "true", "hive_partitioning", "false")),
+                false);
+        Survey survey = folder.input().shared().survey(new SurveyRequest(folder.root(), data));
+        List<AgreedFile> found = AgreedFile.of(List.of(survey), List.of());
+        AgreedFile.requireReadable(found, List.of(survey), List.of(), _ -> true);
+        List<AgreedFile> files = new ArrayList<>(withoutRows(listed));
+        IdentityHashMap<Layout, Layout> resolved = new IdentityHashMap<>();
+        for (AgreedFile stored : found) {
+            PinnedFile file = stored.file();
+            TableFile expected = Objects.requireNonNull(listed.get(file.path()));
+            require(file.path(), file.bytes(), expected.bytes(), "bytes");
+            require(file.path(), file.rows(), expected.rows(), "rows");
+            Layout layout = resolved.computeIfAbsent(stored.layout(), own -> resolve(own, file.path()));
+            files.add(new AgreedFile(file, stored.times(), stored.origin(), layout));
+        }
+        files.sort(Comparator.comparing(file -> file.file().path()));
+        SortedMap<String, String> dialect = Pins.dialectOf(files, new ReadOptions(data, database), false);
+        for (int index = 0; index < files.size(); index++) {
+            TableFile file = listed.get(files.get(index).file().path());
+            Extras extras =
+                    file == null ? Extras.NONE : extrasOf(file, files.get(index).layout());
+            if (!extras.equals(Extras.NONE)) {
+                dialect.put(EXTRAS + index, Json.TEXT.writeValueAsString(extras));
+            }
+        }
+        return new Source(spec, fields(bytesByColumn(survey)), Lists.map(files, AgreedFile::file), dialect);
+    }
+
+    private Layout resolve(Layout stored, String path) {
+        return FieldIds.resolve(stored, snapshot.fields(), path);
+    }
+
+    /** A table never writes two files under one name, so name and size tell a version in a folder. */
+    private List<AgreedFile> withoutRows(SortedMap<String, TableFile> listed) {
+        SortedMap<String, Long> deletes = new TreeMap<>();
+        listed.values().forEach(file -> file.deletes().forEach(own -> deletes.put(own.path(), own.bytes())));
+        Layout none = new Layout(List.of(), new TreeMap<>(), null);
+        return Lists.map(folder.find(Lists.join(List.of(snapshot.metadataFile()), deletes.keySet())), file -> {
+            require(file.path(), file.bytes(), deletes.getOrDefault(file.path(), file.bytes()), "bytes");
+            PinnedFile pinned = new PinnedFile(file.path(), file.bytes(), file.version(), 0, 0, List.of());
+            return new AgreedFile(pinned, List.of(file.modifiedMillis()), Origin.NONE, none);
+        });
+    }
+
+    private static void require(String path, long found, long expected, String unit) {
+        if (found != expected) {
+            throw new ReckonException(
+                    DATA, "%s has %d %s, but its table says %d.".formatted(path, found, unit, expected));
+        }
+    }
+
+    private static Extras extrasOf(TableFile file, Layout layout) {
+        SortedMap<String, String> constants = new TreeMap<>();
+        file.fallbacks().forEach((name, sql) -> {
+            if (layout.positionOf(name) < 0) {
+                constants.put(Layout.keyOf(name), sql);
+            }
+        });
+        return new Extras(constants, file.deletes());
+    }
+
+    private Map<String, Long> bytesByColumn(Survey survey) {
+        Map<Integer, String> examples = new TreeMap<>();
+        survey.files().forEach(file -> examples.putIfAbsent(file.layout(), file.path()));
+        Map<String, Long> bytes = new HashMap<>();
+        examples.forEach((layout, path) -> resolve(survey.layouts().get(layout), path)
+                .fields()
+                .forEach(field -> bytes.merge(field.name(), field.bytes(), Long::sum)));
+        return bytes;
+    }
+
+    private List<Source.Field> fields(Map<String, Long> bytes) {
+        return Lists.map(
+                snapshot.fields(),
+                field -> new Source.Field(field.name(), field.type(), bytes.getOrDefault(field.name(), 0L)));
+    }
+}
