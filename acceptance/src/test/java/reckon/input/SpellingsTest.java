@@ -25,7 +25,7 @@ import reckon.input.site.LocalSite;
 import reckon.plan.Pipeline;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
-import reckon.planner.rewrite.ReadFields;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.sql.bind.BindSettings;
 import reckon.sql.bind.Binder;
 

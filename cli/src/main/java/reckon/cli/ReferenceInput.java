@@ -41,7 +41,7 @@ import reckon.plan.StagePlan;
 import reckon.plan.Type;
 import reckon.plan.index.Histories;
 import reckon.plan.index.IndexHistory.Waivers;
-import reckon.planner.rewrite.ReadFields;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.s3.S3Address;
 import reckon.sql.Databases;
 import reckon.sql.Sql;

@@ -18,7 +18,7 @@ import reckon.plan.RunSettings;
 import reckon.plan.StagePlan;
 import reckon.planner.PlanOptions;
 import reckon.planner.Planner;
-import reckon.planner.rewrite.ReadFields;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.protocol.Topology;
 import reckon.sample.MadeUpJob;
 import reckon.sample.SampledStatistics;

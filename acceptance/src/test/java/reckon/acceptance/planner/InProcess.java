@@ -29,7 +29,7 @@ import reckon.planner.Planned;
 import reckon.planner.Planner;
 import reckon.planner.Statistics;
 import reckon.planner.explain.Explanation;
-import reckon.planner.rewrite.ReadFields;
+import reckon.planner.rewrite.column.ReadFields;
 import reckon.sample.SampledStatistics;
 import reckon.sql.Databases;
 import reckon.sql.Sql;

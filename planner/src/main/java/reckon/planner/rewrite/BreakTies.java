@@ -14,6 +14,7 @@ import reckon.plan.Rel;
 import reckon.plan.SortKey;
 import reckon.plan.WindowCall;
 import reckon.planner.UniqueKeys;
+import reckon.planner.rewrite.column.Liveness;
 
 /**
  * Makes every order total, so that each attempt on any cluster gives the same rows.

@@ -16,6 +16,7 @@ import reckon.plan.Rel;
 import reckon.plan.Source;
 import reckon.plan.Spellings;
 import reckon.plan.Type;
+import reckon.planner.rewrite.column.FreshIds;
 
 /**
  * Fails a run in which a column with a field of {@link Spellings} writes one number in two ways. It runs after filters have

@@ -18,11 +18,12 @@ import reckon.planner.Rule;
 import reckon.planner.Statistics;
 import reckon.planner.estimate.Estimator;
 import reckon.planner.rewrite.Rewritten.Note;
+import reckon.planner.rewrite.column.FreshIds;
 
 /** What the passes over one pipeline share: the source of new names, the options, and the notes so far. */
-final class Context {
-    final ColumnFactory columns;
-    final PlanOptions options;
+public final class Context {
+    public final ColumnFactory columns;
+    public final PlanOptions options;
     private final Statistics statistics;
     private final Set<String> stepNames = new HashSet<>();
     private final Map<String, Note> notesByText = new LinkedHashMap<>();
@@ -35,34 +36,34 @@ final class Context {
     }
 
     /** One step while it is rewritten. The views that are split from it are placed before it. */
-    final class Site {
+    public final class Site {
         private final Step step;
         private final List<Step> placed;
 
-        Site(Step step, List<Step> placed) {
+        public Site(Step step, List<Step> placed) {
             this.step = step;
             this.placed = placed;
         }
 
         /** Makes the operator a view. Its reader has the same column ids, until {@link FreshIds} has run. */
-        Rel.Read share(Rel rel, String purpose) {
+        public Rel.Read share(Rel rel, String purpose) {
             String name = newStepName(step.name(), purpose);
             placed.add(new Step(name, Role.VIEW, rel, step.line()));
             return new Rel.Read(name, rel.columns(), rel.columns());
         }
 
-        void applied(Rule rule, String text) {
+        public void applied(Rule rule, String text) {
             note(rule.label(), true, text);
         }
 
         /** Rules run repeatedly and views are merged, so the first step that a text is said of keeps it. */
-        void note(String rule, boolean applied, String text) {
+        public void note(String rule, boolean applied, String text) {
             notesByText.putIfAbsent(text, new Note(rule, step.name(), applied, text));
         }
     }
 
     /** Replaces each step's body, first step first. */
-    Pipeline mapSteps(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
+    public Pipeline mapSteps(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
         List<Step> steps = new ArrayList<>();
         for (Step step : pipeline.steps()) {
             Rel body = map.apply(step.body(), new Site(step, steps));
@@ -72,23 +73,23 @@ final class Context {
     }
 
     /** Replaces each operator, inputs first. */
-    Pipeline mapOperators(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
+    public Pipeline mapOperators(Pipeline pipeline, BiFunction<Rel, Site, Rel> map) {
         return mapSteps(pipeline, (body, site) -> Rels.bottomUp(body, rel -> map.apply(rel, site)));
     }
 
-    Pipeline withSteps(Pipeline pipeline, List<Step> steps) {
+    public Pipeline withSteps(Pipeline pipeline, List<Step> steps) {
         return new Pipeline(pipeline.sources(), List.copyOf(steps), columns.nextId());
     }
 
-    Estimator estimator(Pipeline pipeline) {
+    public Estimator estimator(Pipeline pipeline) {
         return new Estimator(pipeline, statistics);
     }
 
-    Prices prices(Pipeline pipeline) {
+    public Prices prices(Pipeline pipeline) {
         return new Prices(pipeline.sources(), estimator(pipeline), options.cluster());
     }
 
-    String newStepName(String parent, String purpose) {
+    public String newStepName(String parent, String purpose) {
         String name = parent + " (" + purpose + ")";
         for (int i = 2; !stepNames.add(name.toLowerCase(Locale.ROOT)); i++) {
             name = parent + " (" + purpose + " " + i + ")";

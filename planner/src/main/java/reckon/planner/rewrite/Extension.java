@@ -8,22 +8,22 @@ import reckon.plan.Expr;
 import reckon.plan.Rel;
 
 /** Adds columns to an operator one by one, so that each formula can use the earlier ones without computing them again. */
-final class Extension {
+public final class Extension {
     private final ColumnFactory columns;
     private Rel rel;
 
-    Extension(Rel rel, ColumnFactory columns) {
+    public Extension(Rel rel, ColumnFactory columns) {
         this.rel = rel;
         this.columns = columns;
     }
 
-    Expr add(Expr value) {
+    public Expr add(Expr value) {
         Column column = columns.create("part", value.type());
         rel = Rel.Project.extend(rel, List.of(new Assignment(column, value)));
         return column.ref();
     }
 
-    Rel rel() {
+    public Rel rel() {
         return rel;
     }
 }

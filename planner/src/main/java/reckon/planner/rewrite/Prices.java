@@ -12,9 +12,10 @@ import reckon.plan.cost.Speed;
 import reckon.planner.PlanOptions.Cluster;
 import reckon.planner.estimate.Costs;
 import reckon.planner.estimate.Estimator;
+import reckon.planner.rewrite.column.Liveness;
 
 /** What parts of a pipeline add to a run before it is cut into stages: seconds, with work spread over all slots. */
-record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
+public record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     private static final double SIEVE_PROBE_SECONDS = 10e-9;
     /** A sieve adds two stages, and the scan behind it cannot start before their slowest task has ended. */
     private static final double SIEVE_WAIT_SECONDS = 5 * Costs.STAGE_SECONDS;
@@ -24,7 +25,7 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     private static final double HELD_MEMORY_SHARE = 0.25;
 
     /** Scanning once more what the operator needs for the given columns. */
-    double rescan(Rel rel, Collection<Column> columns) {
+    public double rescan(Rel rel, Collection<Column> columns) {
         if (rel instanceof Rel.Scan scan) {
             Source source = sources.get(scan.source());
             double seconds = Costs.scanSeconds(
@@ -36,7 +37,7 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     }
 
     /** Keeping all rows for a later stage. In memory that is no dearer than a scan's own decoding. */
-    double hold(Rel rel) {
+    public double hold(Rel rel) {
         double bytesPerSlot = estimator.bytes(rel) / cluster.slots();
         return bytesPerSlot <= HELD_MEMORY_SHARE * (double) cluster.memoryBytesPerSlot()
                 ? 0
@@ -44,17 +45,17 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     }
 
     /** Sending rows by key and finding each one's key on arrival. */
-    double exchange(double rows, double rowBytes) {
+    public double exchange(double rows, double rowBytes) {
         double perByte = (1 - 1.0 / cluster.workers()) / Speed.LINK.assumed() + 2 / Speed.CODEC.assumed();
         return rows * (Costs.BUILD_ROW_SECONDS + rowBytes * perByte) / cluster.slots();
     }
 
-    double exchange(Rel rel) {
+    public double exchange(Rel rel) {
         return exchange(estimator.rows(rel), estimator.rowBytes(rel));
     }
 
     /** Sending a sieve, and trying rows on it. */
-    double sieve(double keys, double probedRows) {
+    public double sieve(double keys, double probedRows) {
         double bytes = keys * Estimator.SIEVE_BYTES_PER_KEY;
         double workerMemoryBytes = (double) cluster.memoryBytesPerSlot() * cluster.slots() / cluster.workers();
         return bytes > SIEVE_MEMORY_SHARE * workerMemoryBytes
@@ -63,7 +64,7 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
     }
 
     /** The operator and all below it, apart from scans and sieves. */
-    double work(Rel rel) {
+    public double work(Rel rel) {
         if (rel.inputs().isEmpty()) {
             return 0;
         }
@@ -92,7 +93,7 @@ record Prices(List<Source> sources, Estimator estimator, Cluster cluster) {
         return bytes / Costs.workerBytesPerSecond(cluster);
     }
 
-    static String text(double seconds) {
+    public static String text(double seconds) {
         return Double.isInfinite(seconds) ? "too large for a worker" : String.format(Locale.ROOT, "%.2f s", seconds);
     }
 }

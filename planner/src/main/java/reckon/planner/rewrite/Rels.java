@@ -13,29 +13,29 @@ import reckon.plan.Rel;
 import reckon.planner.ExprText;
 
 /** Builds and walks operators. */
-final class Rels {
+public final class Rels {
     private Rels() {}
 
-    static Rel bottomUp(Rel rel, UnaryOperator<Rel> map) {
+    public static Rel bottomUp(Rel rel, UnaryOperator<Rel> map) {
         return map.apply(rel.mapInputs(input -> bottomUp(input, map)));
     }
 
-    static Rel filter(Rel input, List<Expr> terms) {
+    public static Rel filter(Rel input, List<Expr> terms) {
         return terms.isEmpty() ? input : new Rel.Filter(input, Expr.and(terms));
     }
 
     /** Exactly these columns, by a projection only if one is needed. */
-    static Rel exactly(Rel input, List<Column> columns) {
+    public static Rel exactly(Rel input, List<Column> columns) {
         return input.columns().equals(columns) ? input : Rel.Project.keep(input, columns);
     }
 
     /** Whether the projection only picks and renames columns. */
-    static boolean onlyRenames(Rel.Project project) {
+    public static boolean onlyRenames(Rel.Project project) {
         return project.assignments().stream().allMatch(assignment -> assignment.value() instanceof Expr.Ref);
     }
 
     /** Turns an expression over assigned columns into one over the columns that they were assigned from. */
-    static UnaryOperator<Expr> inlining(List<Assignment> assignments) {
+    public static UnaryOperator<Expr> inlining(List<Assignment> assignments) {
         Map<Column, Expr> values = new HashMap<>();
         for (Assignment assignment : assignments) {
             Expr value = assignment.value();
@@ -48,16 +48,16 @@ final class Rels {
     }
 
     /** Each column of a union with the branch's column in the same position. */
-    static List<Assignment> assignments(Rel.Union union, Rel branch) {
+    public static List<Assignment> assignments(Rel.Union union, Rel branch) {
         return Assignment.pairs(union.columns(), branch.columns());
     }
 
-    static boolean covers(Rel rel, Expr expr) {
+    public static boolean covers(Rel rel, Expr expr) {
         return rel.columns().containsAll(expr.reads());
     }
 
     /** Whether two attempts of this operator can differ on the same input. */
-    static boolean makesChoice(Rel rel) {
+    public static boolean makesChoice(Rel rel) {
         return (rel instanceof Rel.Opaque opaque && opaque.makesChoice())
                 || (rel instanceof Rel.Project project
                         && project.assignments().stream()
@@ -65,7 +65,7 @@ final class Rels {
     }
 
     /** An inner join that pairs every row with every row. */
-    static boolean isCrossProduct(Rel rel) {
+    public static boolean isCrossProduct(Rel rel) {
         return rel instanceof Rel.Join join
                 && join.kind() == Rel.JoinKind.INNER
                 && join.keys().isEmpty()
@@ -73,12 +73,12 @@ final class Rels {
     }
 
     /** The name of the step behind each Read, once for each. */
-    static Stream<String> readSteps(Rel rel) {
+    public static Stream<String> readSteps(Rel rel) {
         return rel.operators().filter(Rel.Read.class::isInstance).map(read -> ((Rel.Read) read).step());
     }
 
     /** The operator as a note names it. */
-    static String describe(Rel rel) {
+    public static String describe(Rel rel) {
         return switch (rel) {
             case Rel.Dedup r -> "the dedup by " + ExprText.names(r.keys());
             case Rel.Aggregate r -> r.keys().isEmpty() ? "the total" : "the grouping by " + ExprText.names(r.keys());

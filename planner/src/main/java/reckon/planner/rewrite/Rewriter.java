@@ -5,6 +5,27 @@ import reckon.plan.Pipeline;
 import reckon.planner.PlanOptions;
 import reckon.planner.Rule;
 import reckon.planner.Statistics;
+import reckon.planner.rewrite.aggregate.BinFloatSums;
+import reckon.planner.rewrite.aggregate.ExactStatistics;
+import reckon.planner.rewrite.aggregate.RankQuantiles;
+import reckon.planner.rewrite.aggregate.SplitVariances;
+import reckon.planner.rewrite.column.BlankDeadValues;
+import reckon.planner.rewrite.column.FreshIds;
+import reckon.planner.rewrite.column.PruneColumns;
+import reckon.planner.rewrite.filter.MoveFilters;
+import reckon.planner.rewrite.filter.ReduceByKey;
+import reckon.planner.rewrite.filter.SieveJoins;
+import reckon.planner.rewrite.join.NarrowRows;
+import reckon.planner.rewrite.join.OrderJoins;
+import reckon.planner.rewrite.join.RankBeforeJoin;
+import reckon.planner.rewrite.join.SimplifyJoins;
+import reckon.planner.rewrite.join.SinkSemiJoins;
+import reckon.planner.rewrite.numbering.CheckGaps;
+import reckon.planner.rewrite.view.DropUnreadViews;
+import reckon.planner.rewrite.view.InlineViews;
+import reckon.planner.rewrite.view.IsolateChoices;
+import reckon.planner.rewrite.view.RescanViews;
+import reckon.planner.rewrite.view.ShareEqualSteps;
 
 /**
  * Runs the logical passes and rules in their order.
@@ -35,7 +56,7 @@ public final class Rewriter {
     }
 
     /** Only so far that each filter is as near to its scan as it can be. */
-    static Pipeline withFiltersMoved(Pipeline pipeline) {
+    public static Pipeline withFiltersMoved(Pipeline pipeline) {
         PlanOptions options =
                 PlanOptions.defaults(new PlanOptions.Cluster(1, 1, 1, 1L << 30)).allowingGaps();
         Rewriter rewriter = new Rewriter(pipeline, new Context(pipeline, Statistics.NONE, options));

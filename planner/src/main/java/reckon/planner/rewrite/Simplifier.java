@@ -16,14 +16,15 @@ import reckon.plan.Expr.Comparison;
 import reckon.plan.Lists;
 import reckon.plan.Raising;
 import reckon.plan.Type;
+import reckon.planner.rewrite.filter.ValueSet;
 
 /** Rewrites an expression into a simpler one with the same value on every row, NULL included, and no new error. */
-final class Simplifier {
+public final class Simplifier {
     private static final String MIDNIGHT = " 00:00:00";
 
     private Simplifier() {}
 
-    static Expr simplify(Expr original) {
+    public static Expr simplify(Expr original) {
         // Two equal calls of random() are different values.
         return original.makesChoice() ? original : simplifyAll(original);
     }

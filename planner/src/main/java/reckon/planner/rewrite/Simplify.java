@@ -5,6 +5,7 @@ import reckon.plan.Assignment;
 import reckon.plan.Expr;
 import reckon.plan.Pipeline;
 import reckon.plan.Rel;
+import reckon.planner.rewrite.column.MergeProjections;
 
 /** Simplifies expressions, merges projections, and drops the branches of a union that no row can come from. */
 final class Simplify {

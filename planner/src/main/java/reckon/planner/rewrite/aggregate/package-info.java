@@ -1,0 +1,2 @@
+/** Restates aggregates in forms that spread and give one result on any cluster. */
+package reckon.planner.rewrite.aggregate;

@@ -1,0 +1,2 @@
+/** Names columns, and drops those that nothing reads. */
+package reckon.planner.rewrite.column;

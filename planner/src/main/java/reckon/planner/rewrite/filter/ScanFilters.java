@@ -1,0 +1,36 @@
+package reckon.planner.rewrite.filter;
+
+import java.util.ArrayList;
+import java.util.List;
+import reckon.plan.Expr;
+import reckon.plan.Pipeline;
+import reckon.plan.PlanningThread;
+import reckon.plan.Rel;
+import reckon.planner.rewrite.Rewriter;
+
+/**
+ * The rows of each source that can affect a pipeline's results. It needs only the sources' columns, and its answers
+ * depend neither on the cluster nor on the rules that a run switches off.
+ */
+public final class ScanFilters {
+    private final Pipeline pipeline;
+
+    public ScanFilters(Pipeline bound) {
+        pipeline = PlanningThread.call(() -> Rewriter.withFiltersMoved(bound));
+    }
+
+    /** Passes every row that some scan of the source lets through. */
+    public Expr of(int source) {
+        List<Expr> filters = new ArrayList<>();
+        pipeline.steps().forEach(step -> collect(step.body(), Expr.Literal.TRUE, source, filters));
+        return Expr.or(filters);
+    }
+
+    private static void collect(Rel rel, Expr above, int source, List<Expr> filters) {
+        if (rel instanceof Rel.Scan scan && scan.source() == source) {
+            filters.add(above);
+        }
+        Expr own = rel instanceof Rel.Filter filter ? Expr.and(List.of(above, filter.predicate())) : Expr.Literal.TRUE;
+        rel.inputs().forEach(input -> collect(input, own, source, filters));
+    }
+}

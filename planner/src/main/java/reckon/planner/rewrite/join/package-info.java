@@ -1,0 +1,2 @@
+/** Orders joins and narrows what they carry. */
+package reckon.planner.rewrite.join;

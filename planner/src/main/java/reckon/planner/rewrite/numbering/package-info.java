@@ -1,0 +1,2 @@
+/** Checks that every drawn number reaches an output. */
+package reckon.planner.rewrite.numbering;

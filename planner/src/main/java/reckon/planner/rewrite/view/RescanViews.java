@@ -1,0 +1,72 @@
+package reckon.planner.rewrite.view;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import reckon.plan.Assignment;
+import reckon.plan.Pipeline;
+import reckon.plan.Pipeline.Step;
+import reckon.plan.Rel;
+import reckon.planner.Rule;
+import reckon.planner.rewrite.Context;
+import reckon.planner.rewrite.Prices;
+import reckon.planner.rewrite.Rels;
+import reckon.planner.rewrite.column.Renaming;
+import reckon.planner.rewrite.filter.Sieves;
+
+/**
+ * Gives each reader of a view that is little more than a scan its own scan, where that costs less than holding the
+ * view's rows until the last reader wants them. Each scan then has its reader's columns, filters and sieves.
+ */
+public final class RescanViews {
+    /** In a chain of views that are each read twice, the copies double at every view. */
+    private static final int MOST_COPIED_OPERATORS = 50;
+
+    private RescanViews() {}
+
+    public static Pipeline apply(Pipeline pipeline, Context context) {
+        Prices prices = context.prices(pipeline);
+        Map<String, Rel> rescanned = new HashMap<>();
+        List<Step> steps = new ArrayList<>();
+        for (Step step : pipeline.steps()) {
+            Context.Site site = context.new Site(step, steps);
+            Rel body = Rels.bottomUp(
+                    step.body(),
+                    rel -> rel instanceof Rel.Read read && rescanned.containsKey(read.step())
+                            ? copy(read, rescanned.get(read.step()), context)
+                            : rel);
+            if (step.role() == Pipeline.Role.VIEW
+                    && Sieves.isRescannable(body)
+                    && body.operators().count()
+                            <= Math.max(
+                                    MOST_COPIED_OPERATORS,
+                                    step.body().operators().count())
+                    && pays(step.name(), body, pipeline, prices)) {
+                site.applied(
+                        Rule.INLINE_VIEWS,
+                        "Each reader of " + step.name()
+                                + " scans the files itself, which costs less than holding their rows");
+                rescanned.put(step.name(), body);
+            } else {
+                steps.add(step.withBody(body));
+            }
+        }
+        return context.withSteps(pipeline, steps);
+    }
+
+    private static boolean pays(String name, Rel body, Pipeline pipeline, Prices prices) {
+        double apart = pipeline.steps().stream()
+                .flatMap(step -> step.body().operators())
+                .mapToDouble(rel -> rel instanceof Rel.Read read && read.step().equals(name)
+                        ? prices.rescan(body, read.origins())
+                        : 0)
+                .sum();
+        return apart < prices.rescan(body, body.columns()) + prices.hold(body);
+    }
+
+    private static Rel copy(Rel.Read read, Rel body, Context context) {
+        Renaming fresh = Renaming.remembering(context.columns::copy);
+        return new Rel.Project(fresh.tree(body), Assignment.pairs(read.columns(), fresh.columns(read.origins())));
+    }
+}
