@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import reckon.coordinator.Planning;
+import reckon.coordinator.planning.Planning;
 import reckon.local.LocalCluster;
 import reckon.plan.index.IndexHistory.Waivers;
 import tools.jackson.databind.JsonNode;

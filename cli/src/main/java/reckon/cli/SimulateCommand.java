@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import reckon.coordinator.Planning;
+import reckon.coordinator.planning.Planning;
 import reckon.local.Layout;
 import reckon.plan.ReckonException;
 import reckon.planner.PlanOptions;

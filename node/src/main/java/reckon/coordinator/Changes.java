@@ -5,16 +5,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Wakes the threads that wait for a run, the ledger or the leadership to change. */
-final class Changes {
+public final class Changes {
     private long count;
 
-    synchronized void signal() {
+    public synchronized void signal() {
         count++;
         notifyAll();
     }
 
     /** Whether the condition came true in time. It is tested without the lock, since it takes others. */
-    boolean await(Duration limit, BooleanSupplier condition) {
+    public boolean await(Duration limit, BooleanSupplier condition) {
         long endNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(limit);
         for (long seen = count(); !condition.getAsBoolean(); seen = count()) {
             if (!awaitChange(seen, endNanos)) {

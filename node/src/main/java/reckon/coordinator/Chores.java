@@ -7,16 +7,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import reckon.coordinator.commit.Publisher;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;
 import reckon.plan.ReckonException;
 
 /** Does, for one term, what the ledger shows to be due. What one leader leaves undone, the next finds due. */
-final class Chores {
+public final class Chores {
     private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
     private static final Duration RETRY = Duration.ofSeconds(1);
 
-    interface Chore {
+    public interface Chore {
         List<Run> due(LedgerView view);
 
         /** Blocks, on a thread of its own. It is called again for as long as the run is due. */

@@ -32,7 +32,7 @@ public record CoordinatorConfig(
         var _ = Topology.configured();
     }
 
-    Address address() {
+    public Address address() {
         return Objects.requireNonNull(members.get(id));
     }
 

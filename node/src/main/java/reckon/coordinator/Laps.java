@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Where the time of one piece of work went. One thread at a time adds to it, and any may print it. */
-final class Laps {
+public final class Laps {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
     private final Map<String, Long> nanosByPart = new LinkedHashMap<>();
@@ -16,7 +16,7 @@ final class Laps {
     private String note = "";
 
     /** Parts may nest; the time of the inner one is then not counted for the outer. */
-    <T> T time(String part, Supplier<T> work) {
+    public <T> T time(String part, Supplier<T> work) {
         long uncountedBefore = elapsedNanos() - countedNanos;
         try {
             return work.get();
@@ -29,14 +29,14 @@ final class Laps {
         }
     }
 
-    void time(String part, Runnable work) {
+    public void time(String part, Runnable work) {
         var _ = time(part, () -> {
             work.run();
             return part;
         });
     }
 
-    void note(String text) {
+    public void note(String text) {
         note = text.isEmpty() ? "" : "; " + text;
     }
 

@@ -1,7 +1,18 @@
 package reckon.coordinator;
 
+import reckon.coordinator.admission.Admission;
+import reckon.coordinator.catalog.CatalogHost;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.commit.RecordingFailures;
+import reckon.coordinator.commit.Retiring;
+import reckon.coordinator.custody.SummingOldRuns;
+import reckon.coordinator.index.AbandonedAdoptions;
+import reckon.coordinator.planning.CommittedPlans;
+import reckon.coordinator.planning.Replanning;
+import reckon.coordinator.running.SchedulerHost;
+
 /** What a coordinator runs only while it leads. Each term has its own. */
-record Leadership(
+public record Leadership(
         Publisher publisher, SchedulerHost scheduler, Admission admission, RunViews views, CatalogHost catalog) {
     static Leadership begin(Services services, long term) {
         Publisher publisher = new Publisher(services, term);

@@ -14,8 +14,8 @@ import reckon.raft.Outcome;
 import reckon.raft.ReplicatedLedger;
 
 /** The ledger as the leader uses it, with each failure in the terms of the API. Safe for any thread. */
-final class Majority {
-    static final Duration TIMEOUT = Duration.ofSeconds(10);
+public final class Majority {
+    public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     /** For the leadership to pass through five coordinators whose warehouse fails. */
     private static final Duration LONGEST_ROUND = Duration.ofMinutes(2);
@@ -31,62 +31,62 @@ final class Majority {
         this.ledger = ledger;
     }
 
-    ReplicatedLedger ledger() {
+    public ReplicatedLedger ledger() {
         return ledger;
     }
 
     /** Across terms, so that a trouble which all coordinators share does not keep the leadership spinning. */
-    synchronized void handOverAtMostEvery(Duration pause) {
+    public synchronized void handOverAtMostEvery(Duration pause) {
         if (System.nanoTime() - nextOfferNanos >= 0) {
             nextOfferNanos = System.nanoTime() + pause.toNanos();
             var _ = ledger.handOver();
         }
     }
 
-    void handOverForItsWarehouse() {
+    public void handOverForItsWarehouse() {
         roundEndsNanos = System.nanoTime() + LONGEST_ROUND.toNanos();
         var _ = ledger.handOver();
     }
 
     /** At the start of a term this shows that the others have done no better. */
-    boolean hasJustHandedOver() {
+    public boolean hasJustHandedOver() {
         return System.nanoTime() - roundEndsNanos < 0;
     }
 
     /** Whether this process has found the warehouse's logbook to hold nothing that the ledger has missed. */
-    boolean isKnownCurrent() {
+    public boolean isKnownCurrent() {
         return isKnownCurrent;
     }
 
-    void setKnownCurrent(boolean known) {
+    public void setKnownCurrent(boolean known) {
         isKnownCurrent = known;
     }
 
     /** What this member has applied, which may be stale. */
-    <T> T read(Function<LedgerView, T> query) {
+    public <T> T read(Function<LedgerView, T> query) {
         return ledger.read(query);
     }
 
     /** A leader that is cut off does not know it, so a read that matters goes through the log. Blocks. */
-    <T> T readFresh(Function<LedgerView, T> query) {
+    public <T> T readFresh(Function<LedgerView, T> query) {
         apply(new Command.NoOp());
         return read(query);
     }
 
     /** Fails unless this coordinator has led in that term until now. Blocks. */
-    void requireTerm(long term) {
+    public void requireTerm(long term) {
         apply(new Command.NoOp());
         if (ledger.leadingTerm() != term) {
             throw notLeader();
         }
     }
 
-    CompletableFuture<Outcome> submit(Command command) {
+    public CompletableFuture<Outcome> submit(Command command) {
         return ledger.submit(command, TIMEOUT);
     }
 
     /** Blocks until the command is applied. The reply may be a refusal. */
-    Reply apply(Command command) {
+    public Reply apply(Command command) {
         return switch (submit(command).join()) {
             case Outcome.Applied applied -> applied.reply();
             case Outcome.NotSubmitted refused -> throw notLeader(refused.reason());
@@ -96,7 +96,7 @@ final class Majority {
     }
 
     /** As {@link #apply}, but a refusal is the user's mistake. */
-    Reply require(Command command) {
+    public Reply require(Command command) {
         Reply reply = apply(command);
         if (reply instanceof Reply.Refused refused) {
             throw asMistake(refused);
@@ -104,18 +104,17 @@ final class Majority {
         return reply;
     }
 
-    static ReckonException asMistake(Reply.Refused refused) {
+    public static ReckonException asMistake(Reply.Refused refused) {
         return new ReckonException(ReckonException.Kind.USAGE, refused.message());
     }
 
-    NotLeaderException notLeader() {
+    public NotLeaderException notLeader() {
         String standing = ledger.standing().detail();
         return notLeader(standing.isEmpty() ? self + " does not lead" : standing);
     }
 
     /** The address of the leader, if this member knows of one other than itself. */
-    @Nullable
-    String otherLeader() {
+    public @Nullable String otherLeader() {
         Optional<String> leader = ledger.leaderId().filter(id -> !id.equals(self));
         return ledger.members().stream()
                 .filter(member -> leader.equals(Optional.of(member.id())))

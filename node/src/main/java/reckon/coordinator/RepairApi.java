@@ -9,6 +9,8 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import reckon.api.Route;
 import reckon.api.RunStatus;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.custody.Recovery;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Run;

@@ -2,13 +2,14 @@ package reckon.coordinator;
 
 import java.nio.file.Path;
 import java.util.List;
+import reckon.coordinator.planning.ClusterPlanning;
 import reckon.net.Seal;
 import reckon.net.Transport;
 import reckon.protocol.Message;
 import reckon.warehouse.Warehouse;
 
 /** The parts of a coordinator that outlast a term. */
-record Services(
+public record Services(
         Majority majority,
         Transport transport,
         Seal seal,
@@ -25,7 +26,7 @@ record Services(
         coordinators().forEach(coordinator -> transport.send(coordinator, new Message.Stranded(worker)));
     }
 
-    List<String> coordinators() {
+    public List<String> coordinators() {
         return majority.ledger().members().stream()
                 .map(member ->
                         Ports.forWorkers(CoordinatorConfig.addressOf(member)).toString())

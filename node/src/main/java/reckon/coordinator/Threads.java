@@ -4,11 +4,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 
-final class Threads {
+public final class Threads {
     private Threads() {}
 
     /** It drops what it is given after its shutdown, since news for a term can arrive when that has ended. */
-    static ScheduledExecutorService single(String name) {
+    public static ScheduledExecutorService single(String name) {
         return new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     }

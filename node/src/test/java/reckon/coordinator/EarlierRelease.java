@@ -3,6 +3,7 @@ package reckon.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import reckon.coordinator.admission.AdmittedPlan;
 import reckon.ledger.Command;
 import reckon.ledger.Execution;
 import reckon.ledger.Witness;
@@ -12,13 +13,13 @@ import reckon.raft.Outcome;
 import reckon.raft.ReplicatedLedger;
 
 /** Leaves the ledger of a stopped coordinator as a release with another form of plans would have. */
-final class EarlierRelease implements LedgerListener {
+public final class EarlierRelease implements LedgerListener {
     private volatile long term;
 
     private EarlierRelease() {}
 
     /** @param key of a committed run */
-    static void plan(CoordinatorConfig config, String key) {
+    public static void plan(CoordinatorConfig config, String key) {
         EarlierRelease listener = new EarlierRelease();
         try (ReplicatedLedger ledger = ReplicatedLedger.start(config.ledger(), listener)) {
             Keeper.await(

@@ -18,6 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import reckon.coordinator.commit.Retiring;
+import reckon.coordinator.custody.Custody;
+import reckon.coordinator.custody.MissingRuns;
+import reckon.coordinator.custody.Recovery;
 import reckon.ledger.Command;
 import reckon.ledger.LedgerView;
 import reckon.ledger.Reply;
@@ -35,15 +39,15 @@ import reckon.raft.ReplicatedLedger;
 import reckon.warehouse.Warehouse;
 
 /** One term of a ledger of one member, with its {@link Custody} of a warehouse. Nothing happens unless a test asks for it. */
-final class Keeper implements AutoCloseable {
+public final class Keeper implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT =
             new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 11_900));
 
-    final Services services;
-    final Majority majority;
-    final MissingRuns missing = new MissingRuns();
-    final Custody custody;
-    final long term;
+    public final Services services;
+    public final Majority majority;
+    public final MissingRuns missing = new MissingRuns();
+    public final Custody custody;
+    public final long term;
     private final Shelf shelf;
 
     private Keeper(Path folder, Shelf shelf, boolean isNew) throws Exception {
@@ -88,7 +92,7 @@ final class Keeper implements AutoCloseable {
         custody = new Custody(services, missing, term);
     }
 
-    static Keeper founding(Path folder, Path warehouse) throws Exception {
+    public static Keeper founding(Path folder, Path warehouse) throws Exception {
         return founding(folder, new Shelf.Folder(warehouse));
     }
 
@@ -97,7 +101,7 @@ final class Keeper implements AutoCloseable {
     }
 
     /** With the ledger that the folder has, or by force if it has none. */
-    static Keeper resuming(Path folder, Path warehouse) throws Exception {
+    public static Keeper resuming(Path folder, Path warehouse) throws Exception {
         return resuming(folder, new Shelf.Folder(warehouse));
     }
 
@@ -106,7 +110,7 @@ final class Keeper implements AutoCloseable {
     }
 
     /** Returns the run's id. */
-    String admit(String key) {
+    public String admit(String key) {
         return admit(key, true);
     }
 
@@ -117,11 +121,11 @@ final class Keeper implements AutoCloseable {
     }
 
     /** Commits a run that draws two numbers. */
-    Publication commit(String key) throws IOException {
+    public Publication commit(String key) throws IOException {
         return commit(key, Map.of("INV", 2L));
     }
 
-    Publication commit(String key, Map<String, Long> drawn) throws IOException {
+    public Publication commit(String key, Map<String, Long> drawn) throws IOException {
         String id = admit(key, !drawn.isEmpty());
         String file = Warehouse.stagingOf(shelf.address()) + "/" + id
                 + (shelf instanceof Shelf.Bucket ? "/bills/rows.parquet" : "/rows.parquet");
@@ -138,7 +142,7 @@ final class Keeper implements AutoCloseable {
     }
 
     /** Returns the run's first number. */
-    long bill(String key) throws IOException {
+    public long bill(String key) throws IOException {
         assertThat(custody.verifyWithPlaces()).as("%s", custody.problem()).isTrue();
         Publication run = commit(key);
         assertThat(custody.enter(run)).isTrue();
@@ -147,26 +151,26 @@ final class Keeper implements AutoCloseable {
         return run.receipt().drawn().get("INV").first();
     }
 
-    int recover(boolean acceptLoss) {
+    public int recover(boolean acceptLoss) {
         return custody.recover(new Recovery.Choices(acceptLoss, List.of(), List.of()));
     }
 
-    void retire(String key) {
+    public void retire(String key) {
         majority.require(new Command.Retire(key, true));
         new Retiring(majority, services.warehouse(), custody).perform(run(key));
     }
 
-    Run run(String key) {
+    public Run run(String key) {
         return majority.read(view -> view.run(key)).orElseThrow();
     }
 
     /** What the look before an admission finds. */
-    String problem() {
+    public String problem() {
         var _ = custody.verifyWithPlaces();
         return custody.problem().orElse("");
     }
 
-    static void await(BooleanSupplier condition) {
+    public static void await(BooleanSupplier condition) {
         long giveUp = System.nanoTime() + Duration.ofSeconds(30).toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(System.nanoTime() - giveUp).as("waited in vain").isNegative();

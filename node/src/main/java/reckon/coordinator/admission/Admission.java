@@ -1,0 +1,444 @@
+package reckon.coordinator.admission;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.api.PipelineRequest;
+import reckon.api.RunStandsException;
+import reckon.coordinator.Laps;
+import reckon.coordinator.Majority;
+import reckon.coordinator.Services;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.index.Adoption;
+import reckon.coordinator.index.ClaimBuilder;
+import reckon.coordinator.planning.Planning;
+import reckon.coordinator.planning.PublishedView;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.input.Parallel;
+import reckon.input.catalog.Delivery;
+import reckon.input.catalog.InputFiles;
+import reckon.input.store.StoreRefusal;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerState;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Refusal;
+import reckon.ledger.Reply;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.PlanningThread;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.plan.RunProfile;
+import reckon.plan.index.Amendment;
+import reckon.schedule.WorkerView;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Turns a request into a run in the ledger, or into a refusal there, for one term. Its methods block. */
+public final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+    /** The keys of the runs that are building claims for a request. */
+    public final Set<String> awaitedAdoptions = ConcurrentHashMap.newKeySet();
+
+    private final Services services;
+    private final Publisher publisher;
+    private final SchedulerHost scheduler;
+    private final Queue<Ticket> tickets = new ConcurrentLinkedQueue<>();
+    private final Map<String, List<String>> warnings = new ConcurrentHashMap<>();
+
+    /** @param repeats null if it is {@link Unplanned} */
+    private record Prepared(Command.Admit admit, @Nullable Repeats repeats) {}
+
+    public Admission(Services services, Publisher publisher, SchedulerHost scheduler) {
+        this.services = services;
+        this.publisher = publisher;
+        this.scheduler = scheduler;
+    }
+
+    /** @param ticket equal for the repeats of one submission */
+    public Run admit(PipelineRequest request, String ticket) {
+        String key = Submission.keyOf(request);
+        Optional<Reply> known = services.majority().read(view -> view.answerTo(ticket, key));
+        if (known.isPresent()) {
+            return admitted(known.get()).run();
+        }
+        Instant now = Instant.now();
+        try {
+            Ticket own = new Ticket(ticket, Submission.of(request, now));
+            return attachUnplanned(own).orElseGet(() -> admitOrJoinRival(own));
+        } catch (ReckonException e) {
+            services.majority()
+                    .apply(new Command.Refuse(
+                            new Refusal(key, now.toEpochMilli(), e.getMessage()),
+                            ticket,
+                            e.kind() == ReckonException.Kind.USAGE));
+            throw e;
+        }
+    }
+
+    public Holds holds() {
+        return new Holds(services, publisher, scheduler);
+    }
+
+    /** The submissions that have not reached the ledger, oldest first. */
+    public List<Ticket> underWay() {
+        return List.copyOf(tickets);
+    }
+
+    /** Ends the key's submissions that have not reached the ledger, and returns them. */
+    public List<Ticket> cancel(String key) {
+        List<Ticket> own = tickets.stream()
+                .filter(ticket -> ticket.submission.key().equals(key))
+                .toList();
+        own.forEach(Ticket::cancel);
+        return own;
+    }
+
+    /** An equal submission may have taken its place in the queue, without a plan, while this one was bound. */
+    private Run admitOrJoinRival(Ticket ticket) {
+        try {
+            return admit(ticket);
+        } catch (RunStandsException e) {
+            return attachUnplanned(ticket).or(() -> attachUnbound(ticket, e)).orElseThrow(() -> e);
+        }
+    }
+
+    private Optional<Run> attachUnbound(Ticket ticket, RunStandsException failure) {
+        boolean isUnbound = failure.getCause() instanceof ReckonException cause
+                && cause.getCause() instanceof ReckonException binding
+                && binding.kind() == ReckonException.Kind.USAGE;
+        Optional<Run> run = isUnbound ? RetiredReads.repeatedBy(ticket.submission, services) : Optional.empty();
+        run.ifPresent(this::requireWhole);
+        return run;
+    }
+
+    private Run admit(Ticket ticket) {
+        String key = ticket.submission.key();
+        tickets.add(ticket);
+        try {
+            Prepared prepared = sparingItsRun(
+                    ticket,
+                    () -> holds().outlast(ticket, () -> {
+                        ticket.laps.time("warehouse", () -> publisher.requireInStep(key));
+                        LastSeen.require(ticket.submission.request(), services.majority());
+                        return prepareBesideCheck(ticket);
+                    }));
+            Command.Admit admit = prepared.admit();
+            Reply.Admitted admitted = ticket.unlessCancelled(() -> record(admit, ticket))
+                    .or(() -> committedRun(key).map(_ -> record(admit, ticket)))
+                    .orElseThrow(() -> new ReckonException(ReckonException.Kind.DATA, LedgerState.CANCELLED));
+            tickets.remove(ticket);
+            requireWhole(admitted.run());
+            Repeats repeats = prepared.repeats();
+            return admitted.attached() && repeats != null
+                    ? sparingItsRun(
+                            ticket,
+                            () -> ticket.laps.time(
+                                    "comparing",
+                                    () -> repeats.attach(admitted.run(), admit.digest(), publisher::isClosed)))
+                    : admitted.run();
+        } finally {
+            tickets.remove(ticket);
+            LOG.info("Admission of {} took {}", key, ticket.laps);
+        }
+    }
+
+    /** Empty unless the key's run has no plan yet, and so no input that a repeat could differ in. */
+    private Optional<Run> attachUnplanned(Ticket ticket) {
+        Supplier<Optional<Run>> unplanned = () -> services.majority()
+                .read(view -> view.run(ticket.submission.key()))
+                .filter(Unplanned::is);
+        try {
+            return unplanned.get().map(run -> attachTo(run, ticket));
+        } catch (ReckonException e) {
+            if (unplanned.get().isPresent()) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Run attachTo(Run unplanned, Ticket ticket) {
+        Command.Admit admit =
+                Unplanned.command(ticket.submission, unplanned.profile().reads());
+        if (!admit.digest().equals(unplanned.digest()) && SameRequest.repeatsItsRun(services, ticket.submission)) {
+            throw notComparable(
+                    unplanned,
+                    new ReckonException(
+                            ReckonException.Kind.DATA,
+                            "it names another input, and that run has not read its own yet"));
+        }
+        return record(admit, ticket).run();
+    }
+
+    private static RunStandsException notComparable(Run run, ReckonException cause) {
+        return new RunStandsException(
+                "Key '%s' has a run, which is %s. This request cannot be compared with it now: %s"
+                        .formatted(run.key(), run.state().name().toLowerCase(Locale.ROOT), cause.getMessage()),
+                cause);
+    }
+
+    /** What keeps a repeat from being compared with its key's run is no failure of that run. */
+    private <T> T sparingItsRun(Ticket ticket, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (ReckonException e) {
+            Run run = services.majority()
+                    .read(view -> view.unfailedRun(ticket.submission.key()))
+                    .filter(found -> found.state() != Run.State.VOID)
+                    .orElse(null);
+            if (run == null || e.kind() == ReckonException.Kind.USAGE || ticket.isCancelled()) {
+                throw e;
+            }
+            throw notComparable(run, e);
+        }
+    }
+
+    /** A file that is gone or damaged is the answer. A store that is away, or refuses, is no news of the run. */
+    private void requireWhole(Run run) {
+        if (run.state() != Run.State.PUBLISHED) {
+            return;
+        }
+        try {
+            var _ = publisher.reading(() -> {
+                PublishedView.requireWhole(services, run);
+                return run;
+            });
+        } catch (ReckonException e) {
+            throw e.kind().isTransient() || StoreRefusal.caused(e) ? notComparable(run, e) : e;
+        }
+    }
+
+    /** The warehouse is checked while the plan is made, and what is wrong with it comes before all else. */
+    private Prepared prepareBesideCheck(Ticket ticket) {
+        String key = ticket.submission.key();
+        CompletableFuture<String> place = Parallel.start("place-check", () -> {
+            publisher.checkPlaceOf(key);
+            return key;
+        });
+        try {
+            // Its input may be long gone, and that should not be the answer.
+            if (committedRun(key)
+                    .filter(run -> run.retention() != Retention.KEPT)
+                    .isPresent()) {
+                throw Majority.asMistake(Reply.Refused.retired(key));
+            }
+            return PlanningThread.call(() -> prepareFirst(ticket), () -> {
+                if (place.isDone()) {
+                    var _ = Parallel.await(place);
+                }
+                requireWanted(ticket);
+            });
+        } finally {
+            var _ = Parallel.await(place);
+        }
+    }
+
+    /** SQL that was admitted once is no bad pipeline, even if what it reads is gone now. */
+    private Prepared prepareFirst(Ticket ticket) {
+        try {
+            return prepare(ticket, null, true);
+        } catch (ReckonException e) {
+            if (e.kind() == ReckonException.Kind.USAGE && SameRequest.repeatsItsRun(services, ticket.submission)) {
+                throw new ReckonException(ReckonException.Kind.DATA, e.getMessage(), e);
+            }
+            throw e;
+        }
+    }
+
+    /** A submission whose key has a run gets that run for its answer, however late. */
+    private void requireWanted(Ticket ticket) {
+        ticket.whyUnwanted(Instant.now())
+                .filter(_ -> services.majority()
+                        .read(view -> view.unfailedRun(ticket.submission.key()))
+                        .isEmpty())
+                .ifPresent(cause -> {
+                    throw new ReckonException(ReckonException.Kind.DATA, cause);
+                });
+    }
+
+    private Optional<Run> committedRun(String key) {
+        return services.majority()
+                .read(view -> view.run(key))
+                .filter(run -> run.state().isCommitted());
+    }
+
+    private Reply.Admitted record(Command.Admit admit, Ticket ticket) {
+        if (publisher.isClosed()) {
+            throw services.majority().notLeader();
+        }
+        return admitted(
+                ticket.laps.time("ledger", () -> services.majority().apply(new Command.Submit(ticket.id, admit))));
+    }
+
+    private static Reply.Admitted admitted(Reply reply) {
+        if (reply instanceof Reply.Refused refused) {
+            throw refused.reason() == Reply.Reason.ENDED
+                    ? new ReckonException(ReckonException.Kind.DATA, refused.message())
+                    : Majority.asMistake(refused);
+        }
+        return (Reply.Admitted) reply;
+    }
+
+    /**
+     * Plans a queued run for what is visible now.
+     *
+     * @param pinned the input of its first plan, if it has had one
+     */
+    public Command.Admit planAgain(Submission submission, @Nullable PinnedInput pinned) {
+        try {
+            return prepare(new Ticket("", submission), pinned, false).admit();
+        } catch (ReckonException e) {
+            if (pinned != null) {
+                pinned.requireHoldersAmong(scheduler.workers().stream()
+                        .filter(WorkerView::alive)
+                        .map(view -> view.worker().machine())
+                        .collect(toSet()));
+            }
+            throw e;
+        }
+    }
+
+    public ObjectNode explain(PipelineRequest request) {
+        LastSeen.require(request, services.majority());
+        return services.planning()
+                .with(request, Instant.now(), viewOf(request), _ -> true, scheduler, new Laps(), Planning::explain);
+    }
+
+    public <T> T planWithoutClaims(PipelineRequest request, Instant now, Function<Planning, T> work) {
+        return services.planning()
+                .with(request, now, viewOf(request).withoutClaims(), _ -> true, scheduler, new Laps(), work);
+    }
+
+    private PublishedView viewOf(PipelineRequest request) {
+        return new PublishedView(visibleRuns(), services.warehouse(), request.key(), request.replaces());
+    }
+
+    /** Retiring a run or forgetting its claims can take files away under the plan, which is no fault of the request. */
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, boolean mayWait) {
+        Submission submission = ticket.submission;
+        while (true) {
+            List<Amendment.Batch> amendments = services.majority().read(LedgerView::amendments);
+            PublishedRuns published = visibleRuns();
+            PublishedView view = new PublishedView(
+                    published,
+                    services.warehouse(),
+                    submission.key(),
+                    submission.request().replaces());
+            try {
+                Optional<Instant> earlier = EarlierInput.timeOf(services.majority(), submission.key());
+                Prepared prepared = prepare(ticket, pinned, published, view);
+                // If the run that it repeats has failed meanwhile, this is a new one, with its own time and snapshots.
+                if (earlier.isEmpty() || earlier.equals(EarlierInput.timeOf(services.majority(), submission.key()))) {
+                    return prepared;
+                }
+            } catch (ReckonException e) {
+                List<String> awaited = mayWait && e.kind() == ReckonException.Kind.USAGE
+                        ? view.awaitedFrom(openBeside(published, submission.key()))
+                        : List.of();
+                if (!awaited.isEmpty()) {
+                    return new Prepared(Unplanned.command(submission, awaited), null);
+                }
+                if (retired(visibleRuns()) == retired(published)
+                        && amendments.equals(services.majority().read(LedgerView::amendments))) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** The runs that a new one of this key would come after, and that its plan has not seen. */
+    private List<Run> openBeside(PublishedRuns seen, String key) {
+        Set<String> ids = seen.all().stream().map(Run::id).collect(toSet());
+        return services.majority()
+                .read(view -> view.unfailedRun(key).isPresent()
+                        ? List.of()
+                        : view.runs().stream()
+                                .filter(run ->
+                                        run.state().isUndecided() || run.state().isCommitted())
+                                .filter(run -> !ids.contains(run.id()))
+                                .toList());
+    }
+
+    private static long retired(PublishedRuns published) {
+        return published.all().stream()
+                .filter(run -> run.retention() != Retention.KEPT)
+                .count();
+    }
+
+    private Prepared prepare(Ticket ticket, @Nullable PinnedInput pinned, PublishedRuns published, PublishedView view) {
+        Submission submission = ticket.submission;
+        Laps laps = ticket.laps;
+        PipelineRequest request = submission.request();
+        Billing billing = services.planning()
+                .with(
+                        request,
+                        submission.time(),
+                        view,
+                        path -> pinned == null || pinned.has(path),
+                        scheduler,
+                        laps,
+                        planning -> new Billing(request, planning));
+        if (pinned != null) {
+            pinned.requireUnchangedIn(billing.stages().sources());
+        }
+        InputFiles input = services.planning().inputOf(request, scheduler);
+        laps.time(
+                "writers",
+                () -> new Delivery(input, request.expect())
+                        .awaitWriters(billing.stages().sources(), ticket::waitFor));
+        Repeats repeats =
+                new Repeats(services, new InputVersions(services.warehouse().records(), input), billing);
+        RunProfile profile = repeats.profileOf(submission);
+        if (published.find(submission.key()).isEmpty() && !ticket.id.isEmpty()) {
+            if (profile.use().declared().stream()
+                    .anyMatch(index ->
+                            !published.indexes().adoptable(profile, index).isEmpty())) {
+                ticket.waitFor("the claims of earlier runs, which are being built");
+            }
+            laps.time("adoption", () -> claimBuilder().adoptExact(billing, profile, _ -> true))
+                    .forEach(warning -> warn(submission.key(), warning));
+        } else if (published.find(submission.key()).isEmpty()) {
+            // A queued run cannot wait for another that builds claims, which might be queued behind it.
+            laps.time("adoption", () -> publisher.amend(new Adoption(request, profile).fromVariables(published)));
+        }
+        return new Prepared(laps.time("encoding", () -> submission.command(billing, profile, published)), repeats);
+    }
+
+    public ClaimBuilder claimBuilder() {
+        return new ClaimBuilder(services, publisher, scheduler, this);
+    }
+
+    private void warn(String key, String warning) {
+        LOG.warn("Run {}: {}", key, warning);
+        warnings.merge(key, List.of(warning), Lists::join);
+    }
+
+    /** What this leader has found while it admitted the key. */
+    public List<String> warningsOf(String key) {
+        return warnings.getOrDefault(key, List.of());
+    }
+
+    public PublishedRuns visibleRuns() {
+        publisher.awaitFirstPass();
+        return services.majority()
+                .read(LedgerView::published)
+                .only(run -> run.state() == Run.State.PUBLISHED
+                        || publisher.visibleAtMillis(run.id()).isPresent());
+    }
+}

@@ -1,0 +1,52 @@
+package reckon.coordinator.admission;
+
+import java.util.List;
+import reckon.api.PipelineRequest;
+import reckon.plan.ReckonException;
+import reckon.plan.StagePlan;
+import reckon.plan.StoredFormat;
+import reckon.planner.explain.Explanation;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Every choice that admission makes. The ledger holds it while the run is undecided, for any later leader.
+ *
+ * @param covers the keys of the runs that a roll-up reads
+ */
+public record AdmittedPlan(PipelineRequest request, StagePlan stages, Explanation explanation, List<String> covers) {
+    /** Raised whenever a plan's records or their meaning change, since only its own build can finish a run. */
+    private static final StoredFormat FORMAT = new StoredFormat(6);
+
+    private static final int FIRST_WITH_REQUEST = 2;
+
+    private record Requested(PipelineRequest request) {}
+
+    byte[] encode() {
+        return FORMAT.pack(this);
+    }
+
+    public static boolean isOfThisRelease(byte[] bytes) {
+        return bytes.length > 0 && bytes[0] == FORMAT.version();
+    }
+
+    public static AdmittedPlan decode(byte[] bytes) {
+        return unpack(FORMAT, bytes, AdmittedPlan.class);
+    }
+
+    /** Also of the plans of earlier releases. */
+    public static PipelineRequest requestOf(byte[] bytes) {
+        return unpack(new StoredFormat(FORMAT.version(), FIRST_WITH_REQUEST), bytes, Requested.class)
+                .request();
+    }
+
+    private static <T> T unpack(StoredFormat format, byte[] bytes, Class<T> type) {
+        try {
+            return format.unpack(bytes, type, "It");
+        } catch (ReckonException | JacksonException e) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "the run's plan cannot be read by this release of Reckon; submit it again. " + e.getMessage(),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package reckon.coordinator.admission;
+
+import java.util.List;
+import java.util.SortedMap;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.planning.Planning;
+import reckon.plan.Lists;
+import reckon.plan.Pipeline;
+import reckon.plan.RunProfile;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.StagePlan;
+import reckon.plan.index.Claims;
+import reckon.plan.index.IndexUse;
+import reckon.plan.index.UniqueIndex;
+import reckon.plan.night.InputRecord;
+import reckon.plan.night.Night;
+import reckon.planner.Planned;
+import reckon.sql.script.Wording;
+
+/** A planned request, and what it bills. Ledgers and warehouses store its hashes, so their recipes never change. */
+public record Billing(PipelineRequest request, Pipeline pipeline, Planned planned) {
+    public Billing(PipelineRequest request, Planning planning) {
+        this(request, planning.pipeline(), planning.plan());
+    }
+
+    StagePlan stages() {
+        return planned.plan();
+    }
+
+    public SortedMap<String, PinnedFile> files() {
+        return InputRecord.pinnedFiles(stages().sources());
+    }
+
+    /** @param formerDigest as in {@link Night} */
+    public RunProfile profile(String formerDigest) {
+        Variables read = new Variables(Wording.variablesRead(request.sql(), request.variables()));
+        List<String> files = files().values().stream()
+                .map(file -> file.path() + " " + file.bytes() + " ")
+                .toList();
+        NamedSeries series = NamedSeries.of(stages());
+        return new RunProfile(
+                true,
+                Lists.filter(Lists.map(stages().tables(), StagePlan.Table::name), name -> !Claims.isTable(name)),
+                Planning.publishedPaths(stages().sources()),
+                request.replaces(),
+                new Night(
+                        request.timeZone(),
+                        Night.hashOf(List.of(request.sql(), request.variables(), files)),
+                        formerDigest,
+                        read.hashes(),
+                        read.periods(),
+                        ""),
+                new IndexUse(
+                        Lists.map(pipeline.indexes(), UniqueIndex::claims),
+                        pipeline.claimed(),
+                        series.constants(),
+                        series.prefixes(),
+                        request.waivers()));
+    }
+}

@@ -1,0 +1,58 @@
+package reckon.coordinator.admission;
+
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import reckon.coordinator.Majority;
+import reckon.coordinator.planning.PublishedView;
+import reckon.ledger.Execution;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.night.InputRecord;
+import reckon.warehouse.Records;
+
+/** The paths of the files that a key's run has pinned. They tell which snapshot of each table it reads. Its methods block. */
+public final class EarlierInput {
+    private EarlierInput() {}
+
+    /** None if the key has no run, or one without a plan. */
+    public static Collection<String> of(Majority majority, Records records, @Nullable String key) {
+        Optional<Execution> open = majority.read(view -> Optional.ofNullable(key)
+                .flatMap(view::unfailedRun)
+                .filter(run -> run.state().isUndecided() && !Unplanned.is(run))
+                .flatMap(run -> view.execution(run.id())));
+        if (open.isPresent()) {
+            return InputRecord.pinnedFiles(
+                            AdmittedPlan.decode(open.get().plan()).stages().sources())
+                    .keySet();
+        }
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view.published()::find))
+                .map(run -> recorded(records, run))
+                .orElse(List.of());
+    }
+
+    /** A filter on the clock chooses among a table's files, so a repeat is planned for its run's time. */
+    public static Optional<Instant> timeOf(Majority majority, @Nullable String key) {
+        return majority.read(view -> Optional.ofNullable(key).flatMap(view::unfailedRun))
+                .map(run -> Instant.ofEpochMilli(run.admittedAtMillis()));
+    }
+
+    /** For a reader without a ledger. */
+    public static Collection<String> of(PublishedView published, String key) {
+        Run run = published
+                .runs()
+                .find(key)
+                .orElseThrow(() -> new ReckonException(
+                        ReckonException.Kind.USAGE, "No run is published under key '" + key + "'."));
+        return recorded(published.warehouse().records(), run);
+    }
+
+    private static List<String> recorded(Records records, Run run) {
+        return InputVersions.storedRecordOf(records, run)
+                .map(record -> Lists.map(record.files(), InputRecord.File::path))
+                .orElse(List.of());
+    }
+}

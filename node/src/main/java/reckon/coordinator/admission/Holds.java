@@ -1,0 +1,97 @@
+package reckon.coordinator.admission;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.Services;
+import reckon.coordinator.commit.Publisher;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.input.store.StoreRefusal;
+import reckon.plan.ReckonException;
+import reckon.schedule.Standstill;
+import reckon.schedule.WorkerView;
+
+/**
+ * What keeps a run from being planned and says nothing of it: absent workers, copies of input on absent machines, and a
+ * store that throttles or does not answer. The run waits for those until its deadline, as it would once it has started.
+ */
+public record Holds(Services services, Publisher publisher, SchedulerHost scheduler) {
+    private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
+
+    /** The cause of a failure for which it is enough to wait. */
+    public static final class Absence extends Exception {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** Blocks. A repeat does not wait, since its key's run goes on without it. */
+    <T> T outlast(Ticket ticket, Supplier<T> planning) {
+        Submission submission = ticket.submission;
+        for (int tries = 1; ; tries++) {
+            try {
+                return planning.get();
+            } catch (ReckonException e) {
+                // The check of the warehouse, which goes on beside the plan, may have outlasted a refusal that both
+                // met.
+                boolean mayHavePassed = tries == 1 && StoreRefusal.caused(e);
+                if (!(mayHavePassed || isHeld(submission.request(), e))
+                        || services.majority()
+                                .read(view -> view.unfailedRun(submission.key()))
+                                .isPresent()) {
+                    throw e;
+                }
+                ticket.holdFor("another try: " + e.getMessage());
+            }
+            var _ = services.changes().await(BETWEEN_TRIES, () -> publisher.isClosed() || ticket.isCancelled());
+            if (publisher.isClosed()) {
+                throw services.majority().notLeader();
+            }
+            ticket.whyUnwanted(Instant.now()).ifPresent(cause -> {
+                throw new ReckonException(ReckonException.Kind.DATA, cause);
+            });
+            if (new Standstill(
+                            submission.deadlineMillis() != 0, submission.time().toEpochMilli())
+                    .isTooLong(System.currentTimeMillis())) {
+                throw new ReckonException(ReckonException.Kind.DATA, Standstill.gaveUp(ticket.waitingFor()));
+            }
+        }
+    }
+
+    /** A run that is in the ledger also waits for a warehouse that fails. */
+    public boolean isHeldAtItsTurn(PipelineRequest request, RuntimeException failure) {
+        return isHeld(request, failure) || publisher.problem().isPresent();
+    }
+
+    private boolean isHeld(PipelineRequest request, RuntimeException failure) {
+        return willPass(failure)
+                || (request.inputOnWorkers()
+                        && causesOf(failure).anyMatch(NoSuchFileException.class::isInstance)
+                        && isAMachineAway());
+    }
+
+    public static boolean willPass(RuntimeException failure) {
+        return causesOf(failure)
+                .anyMatch(cause -> cause instanceof Absence
+                        || (cause instanceof ReckonException known && known.kind() == ReckonException.Kind.THROTTLED));
+    }
+
+    private static Stream<Throwable> causesOf(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+    }
+
+    private boolean isAMachineAway() {
+        List<WorkerView> workers = scheduler.workers();
+        Set<String> up = workers.stream()
+                .filter(WorkerView::alive)
+                .map(view -> view.worker().machine())
+                .collect(toSet());
+        return workers.stream().anyMatch(view -> !up.contains(view.worker().machine()));
+    }
+}

@@ -1,0 +1,69 @@
+package reckon.coordinator.admission;
+
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import reckon.input.catalog.InputFiles;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.night.InputRecord;
+
+/** The input of a run's first plan. A run that waits for its turn bills those files, like one that starts at once. */
+public final class PinnedInput {
+    /** @param times of the copies that are up, where they can tell more than the fingerprint */
+    private record Version(long bytes, String fingerprint, List<Long> times) {
+        boolean isStill(@Nullable Version now) {
+            return now != null
+                    && bytes == now.bytes
+                    && fingerprint.equals(now.fingerprint)
+                    && (times.isEmpty() || !Collections.disjoint(times, now.times));
+        }
+    }
+
+    private final SortedMap<String, Version> versions = new TreeMap<>();
+
+    private final Collection<Source.PinnedFile> files;
+
+    public PinnedInput(List<Source> sources) {
+        files = InputRecord.pinnedFiles(sources).values();
+        Map<String, List<Long>> times = new HashMap<>();
+        sources.stream()
+                .filter(source -> !source.spec().published())
+                .forEach(source -> times.putAll(InputFiles.tellingTimes(source)));
+        InputRecord.pinnedFiles(sources)
+                .forEach((path, file) -> versions.put(
+                        path, new Version(file.bytes(), file.fingerprint(), times.getOrDefault(path, List.of()))));
+    }
+
+    boolean has(String path) {
+        return versions.containsKey(path);
+    }
+
+    void requireHoldersAmong(Set<String> machines) {
+        for (Source.PinnedFile file : files) {
+            if (!file.holders().isEmpty() && Collections.disjoint(file.holders(), machines)) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA, file.withoutHolder(), new NoSuchFileException(file.path()));
+            }
+        }
+    }
+
+    void requireUnchangedIn(List<Source> sources) {
+        SortedMap<String, Version> now = new PinnedInput(sources).versions;
+        versions.forEach((path, version) -> {
+            if (!version.isStill(now.get(path))) {
+                throw new ReckonException(
+                        ReckonException.Kind.DATA,
+                        path
+                                + " has changed or gone while the run waited for its turn. Repeat the command to bill the input as it is now.");
+            }
+        });
+    }
+}

@@ -1,0 +1,125 @@
+package reckon.coordinator.admission;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import reckon.coordinator.Majority;
+import reckon.coordinator.Services;
+import reckon.input.catalog.InputFiles;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Replacements;
+import reckon.ledger.Reply.Reason;
+import reckon.ledger.Reply.Refused;
+import reckon.ledger.Run;
+import reckon.plan.RunProfile;
+import reckon.plan.Source;
+import reckon.plan.TaskReport.OutputFile;
+import reckon.s3.S3Address;
+
+/** Compares a submission's files with those of its key's run. Its methods block. */
+record Repeats(Services services, InputVersions versions, Billing billing) {
+    private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
+
+    RunProfile profileOf(Submission submission) {
+        PublishedRuns published = services.majority().read(LedgerView::published);
+        RunProfile profile = billing.profile(published
+                .find(submission.key())
+                .filter(run -> run.profile().night() == null)
+                .map(_ -> RunDigest.ofFirstRelease(billing))
+                .orElse(""));
+        requireTablesOfFormer(profile, published);
+        return profile;
+    }
+
+    /** The ledger does not know the tables of a run of stored format 1, but its manifest does. */
+    private void requireTablesOfFormer(RunProfile profile, PublishedRuns published) {
+        published.lineFrom(profile.replaces()).stream()
+                .limit(1)
+                .filter(run -> !run.profile().recorded()
+                        && published.replacementOf(run.key()).isEmpty())
+                .flatMap(run -> services.warehouse().find(run.key()).stream())
+                .filter(found -> !found.files().isEmpty())
+                .flatMap(found -> Replacements.unlessTablesFit(
+                        found.receipt().key(),
+                        found.files().stream().map(OutputFile::table).distinct().toList(),
+                        profile)
+                        .stream())
+                .findFirst()
+                .ifPresent(refused -> {
+                    throw Majority.asMistake(refused);
+                });
+    }
+
+    /**
+     * The run that the submission's key already has, unless the input has changed since.
+     *
+     * @param deposed whether this term has ended
+     */
+    Run attach(Run found, String digest, BooleanSupplier deposed) {
+        Run run = found;
+        boolean alike = run.digest().equals(digest);
+        Optional<AdmittedPlan> open = openPlanOf(run);
+        // An ETag is no digest of the bytes. A folder's fingerprint is one of some of them.
+        if (!alike
+                && open.filter(plan -> !S3Address.matches(plan.request().input())
+                                && !S3Address.matches(versions.input().root()))
+                        .isPresent()) {
+            throw Majority.asMistake(Refused.keyTaken(run.key()));
+        }
+        boolean untouched = alike
+                && open.filter(plan -> InputFiles.haveEqualStamps(
+                                plan.stages().sources(), billing.stages().sources()))
+                        .isPresent();
+        // Otherwise only the bytes that the run has read can tell, and it has their hashes once it has ended.
+        while (run.state().isUndecided() && !untouched) {
+            if (deposed.getAsBoolean()) {
+                throw services.majority().notLeader();
+            }
+            services.changes().await(LOOK_AGAIN, () -> !latest(found).state().isUndecided());
+            run = latest(found);
+        }
+        if (run.state().isCommitted() && run.profile().night() == null) {
+            requireUntouchedSince(run);
+        } else if (run.state().isCommitted()) {
+            Optional<String> changed = versions.changedSince(run, billing.files());
+            if (changed.isPresent()) {
+                throw Majority.asMistake(Refused.otherInput(run.key(), changed.get()));
+            }
+        }
+        return run;
+    }
+
+    /** A run of stored format 1 kept no hash of what it read, so only the times of its files can tell. */
+    private void requireUntouchedSince(Run run) {
+        input().flatMap(source -> InputFiles.largeAndWrittenAfter(source, run.admittedAtMillis()).stream())
+                .findFirst()
+                .ifPresent(path -> {
+                    throw Majority.asMistake(new Refused(
+                            Reason.KEY_TAKEN,
+                            ("Key '%1$s' already has a run, and %2$s was written after it. Its release kept no hash that"
+                                            + " would show the content to be the same. `reckon output '%1$s'` gives its"
+                                            + " result. To correct that run, give a new key and --replaces '%1$s'.")
+                                    .formatted(run.key(), path)));
+                });
+    }
+
+    private Stream<Source> input() {
+        return billing.stages().sources().stream()
+                .filter(source -> !source.spec().published());
+    }
+
+    private Run latest(Run run) {
+        return services.majority()
+                .read(view -> view.runById(run.id()))
+                .orElseThrow(() -> services.majority().notLeader());
+    }
+
+    private Optional<AdmittedPlan> openPlanOf(Run run) {
+        return services.majority()
+                .read(view -> view.execution(run.id()))
+                .filter(_ -> run.state().isUndecided())
+                .map(execution -> AdmittedPlan.decode(execution.plan()));
+    }
+}

@@ -1,0 +1,53 @@
+package reckon.coordinator.admission;
+
+import java.util.Optional;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.Majority;
+import reckon.coordinator.Services;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Reply;
+import reckon.ledger.Run;
+import reckon.plan.PublishedPath;
+import reckon.plan.Retention;
+import reckon.plan.night.Night;
+
+/** Answers the repeat of a published run that can never be bound again, since the runs which it read are retired. */
+final class RetiredReads {
+    private RetiredReads() {}
+
+    /** Empty for any other submission. It blocks. */
+    static Optional<Run> repeatedBy(Submission submission, Services services) {
+        PublishedRuns published = services.majority().readFresh(LedgerView::published);
+        Run run = services.majority()
+                .read(view -> view.run(submission.key()))
+                .filter(found -> found.state() == Run.State.PUBLISHED && found.retention() == Retention.KEPT)
+                .filter(found -> found.profile().paths().stream().anyMatch(path -> isGone(path, published)))
+                .orElse(null);
+        Night night = run == null ? null : run.profile().night();
+        if (run == null || night == null || !SameRequest.repeatsItsRun(services, submission)) {
+            return Optional.empty();
+        }
+        PipelineRequest request = submission.request();
+        if (!night.timeZone().equals(request.timeZone())
+                || (request.replaces() != null
+                        && !request.replaces().equals(run.profile().replaces()))) {
+            throw Majority.asMistake(Reply.Refused.keyTaken(run.key()));
+        }
+        // Only binding tells which files its paths match now.
+        if (!night.input().isEmpty()) {
+            throw Majority.asMistake(new Reply.Refused(
+                    Reply.Reason.KEY_TAKEN,
+                    ("Key '%1$s' already has a run. Runs that it read are retired, so this request's input cannot be"
+                                    + " compared with it. `reckon output '%1$s'` gives its result.")
+                            .formatted(run.key())));
+        }
+        return Optional.of(run);
+    }
+
+    private static boolean isGone(PublishedPath path, PublishedRuns published) {
+        return published.all().stream()
+                        .anyMatch(run -> run.retention() != Retention.KEPT && published.wouldShow(run, path))
+                && published.all().stream().noneMatch(run -> published.shows(run, path, null));
+    }
+}

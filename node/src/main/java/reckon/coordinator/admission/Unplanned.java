@@ -1,0 +1,51 @@
+package reckon.coordinator.admission;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.planning.Replanning;
+import reckon.ledger.Command;
+import reckon.ledger.Run;
+import reckon.net.Sha256;
+import reckon.plan.Json;
+import reckon.plan.RunProfile;
+import reckon.plan.StoredFormat;
+
+/**
+ * A submission that cannot be bound yet, since an open run has still to publish the first of a table that it reads. It
+ * takes its place in the queue as one that may read and write anything, and {@link Replanning} plans it at its turn.
+ */
+public record Unplanned(PipelineRequest request) {
+    private static final StoredFormat FORMAT = new StoredFormat(1);
+    private static final String ANYTHING = "*/*/*.parquet";
+    /** No run has this id, so the ledger never takes the plan for current. */
+    private static final List<String> SEEN = List.of("");
+
+    public static boolean is(Run run) {
+        return run.state() == Run.State.QUEUED
+                && !run.profile().recorded()
+                && !run.profile().reads().isEmpty();
+    }
+
+    /** @param awaited the paths that it is known to read */
+    static Command.Admit command(Submission submission, List<String> awaited) {
+        PipelineRequest request = submission.request();
+        List<String> reads =
+                Stream.concat(awaited.stream(), Stream.of(ANYTHING)).toList();
+        return new Command.Admit(
+                submission.key(),
+                Sha256.of(Json.TEXT.writeValueAsString(
+                        List.of(request.sql(), request.variables(), request.timeZone(), request.input()))),
+                request.sql().toLowerCase(Locale.ROOT).contains("next_number"),
+                submission.time().toEpochMilli(),
+                submission.deadlineMillis(),
+                FORMAT.pack(new Unplanned(request)),
+                new RunProfile(false, List.of(), reads, request.replaces()),
+                SEEN);
+    }
+
+    public static PipelineRequest decode(byte[] plan) {
+        return FORMAT.unpack(plan, Unplanned.class, "The run's request").request();
+    }
+}

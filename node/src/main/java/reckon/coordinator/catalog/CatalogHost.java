@@ -1,0 +1,144 @@
+package reckon.coordinator.catalog;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.api.NotLeaderException;
+import reckon.coordinator.Majority;
+import reckon.coordinator.Services;
+import reckon.coordinator.commit.Publisher;
+import reckon.iceberg.catalog.Ledger;
+import reckon.iceberg.catalog.NamespaceStatus;
+import reckon.iceberg.catalog.Namespaces;
+import reckon.iceberg.catalog.RestCatalog;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.PublishedPath;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+
+/**
+ * The Iceberg catalog for one term. A thread of its own follows the ledger, so that each run gets its snapshot and
+ * status knows of refused tables. Nothing waits for that thread: a reader that is sooner makes the snapshot itself.
+ */
+public final class CatalogHost implements Ledger {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogHost.class);
+    private static final Duration RETRY = Duration.ofSeconds(30);
+
+    private final Services services;
+    private final Publisher publisher;
+    private final long term;
+    private final Namespaces namespaces;
+    private volatile List<NamespaceStatus> lastKnown = List.of();
+
+    private CatalogHost(Services services, Publisher publisher, long term) {
+        this.services = services;
+        this.publisher = publisher;
+        this.term = term;
+        namespaces = new Namespaces(services.warehouse(), services.warehouseAddress(), this);
+    }
+
+    public static CatalogHost start(Services services, Publisher publisher, long term) {
+        CatalogHost host = new CatalogHost(services, publisher, term);
+        Thread.ofPlatform().name("catalog").daemon().start(host::follow);
+        return host;
+    }
+
+    Namespaces namespaces() {
+        return namespaces;
+    }
+
+    /** Fails while the warehouse is away, which would else pass for one without namespaces. */
+    RestCatalog rest() {
+        publisher.requireInStep();
+        return new RestCatalog(namespaces, services.warehouseAddress());
+    }
+
+    /** Never blocks. */
+    public List<NamespaceStatus> lastKnown() {
+        return lastKnown;
+    }
+
+    synchronized List<NamespaceStatus> refresh() {
+        publisher.requireInStep();
+        lastKnown = namespaces.refresh();
+        return lastKnown;
+    }
+
+    /** {@code retire} is in the ledger before it deletes a file, so no reader is given a snapshot with that file later. */
+    @Override
+    public Moment now(PublishedPath path) {
+        publisher.requireInStep();
+        // A client may hear that its run is published a moment before the ledger has noted it.
+        publisher.awaitFirstPass();
+        var _ = services.changes().await(Majority.TIMEOUT, () -> publisher.isClosed() || hasNotedAllVisible());
+        services.majority().requireTerm(term);
+        PublishedRuns runs = published().only(run -> run.state() == Run.State.PUBLISHED);
+        SequencedMap<String, String> shown = new LinkedHashMap<>();
+        runs.all().stream().filter(run -> runs.shows(run, path, null)).forEach(run -> shown.put(run.id(), run.key()));
+        return new Moment(shown, keptOf(runs));
+    }
+
+    private boolean hasNotedAllVisible() {
+        return services.majority().read(LedgerView::unpublished).stream()
+                .allMatch(
+                        run -> publisher.visibleAtMillis(run.receipt().runId()).isEmpty());
+    }
+
+    @Override
+    public void requireOwnWarehouse() {
+        if (!publisher.custody().verify()) {
+            publisher.requireInStep();
+        }
+        services.majority().requireTerm(term);
+    }
+
+    private PublishedRuns published() {
+        return services.majority().read(LedgerView::published);
+    }
+
+    private static Set<String> keptOf(PublishedRuns runs) {
+        return runs.all().stream()
+                .filter(run -> run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT)
+                .map(Run::id)
+                .collect(Collectors.toSet());
+    }
+
+    private void follow() {
+        Optional<Set<String>> served = Optional.empty();
+        while (!publisher.isClosed()) {
+            PublishedRuns runs = published();
+            boolean isInStep = publisher.isInStep();
+            boolean hasNone = served.isPresent() && lastKnown.isEmpty();
+            if (isInStep && !hasNone && !served.equals(Optional.of(keptOf(runs)))) {
+                served = tryToServe() ? Optional.of(keptOf(runs)) : Optional.empty();
+            }
+            var _ = services.changes()
+                    .await(
+                            RETRY,
+                            () -> publisher.isClosed()
+                                    || isInStep != publisher.isInStep()
+                                    || !published().equals(runs));
+        }
+    }
+
+    private boolean tryToServe() {
+        try {
+            boolean isWell = refresh().stream().allMatch(namespace -> namespace.problem() == null);
+            namespaces.sweep();
+            return isWell;
+        } catch (NotLeaderException | ReckonException e) {
+            LOG.info("The catalog's upkeep will be tried again: {}", e.getMessage());
+        } catch (RuntimeException e) {
+            LOG.warn("The catalog's upkeep failed", e);
+        }
+        return false;
+    }
+}

@@ -1,0 +1,2 @@
+/** Serves the published runs as Iceberg tables. */
+package reckon.coordinator.catalog;

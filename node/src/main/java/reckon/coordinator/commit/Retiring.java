@@ -1,0 +1,92 @@
+package reckon.coordinator.commit;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import reckon.coordinator.Chores;
+import reckon.coordinator.Majority;
+import reckon.coordinator.custody.Custody;
+import reckon.coordinator.custody.Survey;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.Run;
+import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.warehouse.Warehouse;
+
+/** Deletes the files of a retired run once no run is reading them, and leaves its record in the warehouse. */
+public record Retiring(Majority majority, Warehouse warehouse, Custody custody) implements Chores.Chore {
+    @Override
+    public List<Run> due(LedgerView view) {
+        return view.published().all().stream()
+                .filter(run -> run.retention() == Retention.RETIRING && run.state() == Run.State.PUBLISHED)
+                .filter(run -> readersOf(run, view).isEmpty())
+                .toList();
+    }
+
+    /** A queued run is planned again before it starts. One that is not visible yet may have to be made again. */
+    public static List<Run> readersOf(Run run, LedgerView view) {
+        Stream<Run> committed = view.unpublished().stream()
+                .flatMap(publication -> view.runById(publication.receipt().runId()).stream());
+        return Stream.concat(view.undecided().stream(), committed)
+                .filter(reader -> reader.state() != Run.State.QUEUED
+                        && view.execution(reader.id())
+                                .filter(execution -> execution.seen().contains(run.id()))
+                                .isPresent())
+                .toList();
+    }
+
+    @Override
+    public void perform(Run run) {
+        if (!custody.verify()) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA, custody.problem().orElse("the warehouse is not in step"));
+        }
+        delete(run, Retention.RETIRED);
+        majority.require(new Command.MarkRetired(run.id()));
+    }
+
+    /** A restored backup, or a write that lands late, can bring a retired or void run back, or take its record away. */
+    public void repeatUndone(Survey survey) {
+        Map<String, Set<Retention>> found = survey.contents().receipts().stream()
+                .collect(groupingBy(Receipt::runId, mapping(Receipt::retention, toSet())));
+        for (Run run : survey.runs()) {
+            if ((run.retention() == Retention.RETIRED || run.retention() == Retention.VOID)
+                    && !Set.of(run.retention()).equals(found.get(run.id()))) {
+                delete(run, run.retention());
+            }
+        }
+    }
+
+    private void delete(Run run, Retention retention) {
+        warehouse.retire(
+                fromManifest(run).orElseGet(() -> fromLedger(majority, run)).with(retention));
+    }
+
+    private Optional<Receipt> fromManifest(Run run) {
+        try {
+            return warehouse
+                    .find(run.key())
+                    .map(Warehouse.Published::receipt)
+                    .filter(found -> found.runId().equals(run.id()));
+        } catch (ReckonException unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    /** For a run whose manifest is lost or damaged. */
+    public static Receipt fromLedger(Majority majority, Run run) {
+        SortedMap<String, Long> ends = new TreeMap<>();
+        run.result().drawn().forEach((series, numbers) -> ends.put(series, numbers.last()));
+        return majority.read(view -> run.receipt(view.ledgerId(), view.appliedIndex(), ends));
+    }
+}

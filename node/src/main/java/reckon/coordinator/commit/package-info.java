@@ -1,0 +1,2 @@
+/** Commits runs, makes them visible and retires them. */
+package reckon.coordinator.commit;

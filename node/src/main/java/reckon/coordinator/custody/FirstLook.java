@@ -1,0 +1,45 @@
+package reckon.coordinator.custody;
+
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import reckon.coordinator.Majority;
+import reckon.coordinator.Services;
+import reckon.coordinator.Threads;
+import reckon.ledger.LedgerView;
+
+/**
+ * A coordinator tells nothing of runs until it has compared its ledger with the logbook, since every disk may be old. A
+ * follower does that here, ahead of time, so that it can answer if it comes to lead while the warehouse is away.
+ */
+public final class FirstLook implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FirstLook.class);
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    private final ScheduledExecutorService thread = Threads.single("first-look");
+
+    public FirstLook(Services services) {
+        var _ = thread.scheduleWithFixedDelay(() -> look(services), 0, PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void look(Services services) {
+        Majority majority = services.majority();
+        try {
+            if (!majority.isKnownCurrent()
+                    && majority.otherLeader() != null
+                    && majority.read(LedgerView::warehouse).isPresent()
+                    && Survey.take(services, new MissingRuns()).findsLedgerCurrent()) {
+                majority.setKnownCurrent(true);
+            }
+        } catch (RuntimeException e) {
+            LOG.debug("The warehouse is looked at again", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.shutdown();
+    }
+}

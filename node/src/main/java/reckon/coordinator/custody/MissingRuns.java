@@ -1,0 +1,71 @@
+package reckon.coordinator.custody;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import reckon.ledger.Run;
+import reckon.plan.Receipt;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.warehouse.Contents;
+import reckon.warehouse.Warehouse;
+
+/** The runs that the ledger has published and the warehouse does not have. Safe for any thread. */
+public final class MissingRuns {
+    private volatile List<String> keys = List.of();
+
+    /** By id, those whose manifest names a file that is not there. */
+    private final Set<String> incomplete = ConcurrentHashMap.newKeySet();
+
+    /** Blocks. A store that does not sync can forget a file, and keep the manifest that was written after it. */
+    public void lookForFiles(List<Run> runs, Warehouse warehouse) {
+        for (Run run : runs) {
+            if (hasFiles(run) && lacksAFile(run, warehouse)) {
+                incomplete.add(run.id());
+            } else {
+                incomplete.remove(run.id());
+            }
+        }
+    }
+
+    /** A look that is refused shows nothing, and a damaged manifest is found by the comparison. */
+    private static boolean lacksAFile(Run run, Warehouse warehouse) {
+        try {
+            return !warehouse.shows(run.receipt("", 0, Collections.emptySortedMap()));
+        } catch (ReckonException e) {
+            if (e.kind() != ReckonException.Kind.DATA) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /**
+     * Returns the keys of those without a manifest. Blocks, to see whether lost files are back.
+     *
+     * @param runs the ledger's, from before the contents were read
+     */
+    public List<String> compare(List<Run> runs, Contents contents, Warehouse warehouse) {
+        lookForFiles(runs.stream().filter(run -> incomplete.contains(run.id())).toList(), warehouse);
+        Set<String> present = contents.receipts().stream().map(Receipt::runId).collect(toSet());
+        List<String> missing = runs.stream()
+                .filter(run -> hasFiles(run) && !present.contains(run.id()))
+                .filter(run -> !contents.isRefused(run.key()) || keys.contains(run.key()))
+                .map(Run::key)
+                .toList();
+        keys = missing;
+        return missing;
+    }
+
+    /** As of the last comparison. */
+    public boolean contains(Run run) {
+        return hasFiles(run) && (keys.contains(run.key()) || incomplete.contains(run.id()));
+    }
+
+    private static boolean hasFiles(Run run) {
+        return run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT;
+    }
+}

@@ -1,0 +1,125 @@
+package reckon.coordinator.index;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import reckon.api.IndexRequests;
+import reckon.api.Route;
+import reckon.coordinator.Leadership;
+import reckon.coordinator.Services;
+import reckon.coordinator.commit.Publisher;
+import reckon.ledger.Indexes;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.Lists;
+import reckon.plan.ReckonException;
+import reckon.plan.index.Amendment;
+import reckon.plan.index.KeyColumn;
+
+/**
+ * The routes by which an operator looks after the unique indexes.
+ *
+ * @param leadership throws unless this coordinator leads
+ */
+public record IndexApi(Services services, Supplier<Leadership> leadership) {
+    private record Listing(List<Index> indexes) {}
+
+    /** @param keys of the standing runs */
+    private record Index(String name, String columns, long keys, List<Holder> runs) {}
+
+    /** @param claims declared, adopted, skipped, forgotten, or released if the run is replaced */
+    private record Holder(String key, String claims, long keys) {}
+
+    private record Forgotten(String index, List<String> forgotten) {}
+
+    public List<Route> routes() {
+        return List.of(
+                Route.get("/v1/indexes", _ -> Optional.of(list(published()))),
+                Route.post(
+                        "/v1/indexes/adopt", request -> Optional.of(adopt(request.bodyAs(IndexRequests.Adopt.class)))),
+                Route.post(
+                        "/v1/indexes/*/forget",
+                        request -> Optional.of(forget(
+                                request.argument().toLowerCase(Locale.ROOT),
+                                request.bodyAs(IndexRequests.Forget.class)))));
+    }
+
+    private PublishedRuns published() {
+        leadership.get().publisher().requireInStep();
+        return services.majority().readFresh(LedgerView::published);
+    }
+
+    private static Listing list(PublishedRuns published) {
+        Indexes indexes = published.indexes();
+        return new Listing(Lists.map(indexes.names(), name -> {
+            List<Holder> runs = Lists.map(
+                    indexes.entriesOf(name),
+                    entry -> published.stands(entry.run())
+                            ? new Holder(
+                                    entry.run().key(),
+                                    entry.origin().name().toLowerCase(Locale.ROOT),
+                                    entry.claims() == null ? 0 : entry.claims().count())
+                            : new Holder(entry.run().key(), "released", 0));
+            return new Index(
+                    name,
+                    KeyColumn.describe(indexes.columnsOf(name)),
+                    runs.stream().mapToLong(Holder::keys).sum(),
+                    runs);
+        }));
+    }
+
+    private AdoptionRequest.Outcome adopt(IndexRequests.Adopt wish) {
+        Leadership leader = leadership.get();
+        leader.publisher().requireInStep();
+        return new AdoptionRequest(leader.admission().claimBuilder(), wish).perform();
+    }
+
+    /** The files go last, and with them any that an interrupted call, or a second adoption, has left for these runs. */
+    private Forgotten forget(String name, IndexRequests.Forget wish) {
+        PublishedRuns published = published();
+        List<String> holders = published.indexes().entriesOf(name).stream()
+                .filter(entry -> entry.origin() != Indexes.Origin.SKIPPED)
+                .map(entry -> entry.run().key())
+                .toList();
+        Stream.concat(wish.runs().stream(), Stream.ofNullable(wish.before()))
+                .filter(key -> !holders.contains(key))
+                .map(key -> "Run '" + key + "' has no")
+                .findFirst()
+                .or(() -> Optional.of("No run has").filter(_ -> holders.isEmpty()))
+                .ifPresent(start -> {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE, start + " claims in a unique index " + name + ".");
+                });
+        List<String> keys = wish.runs().isEmpty()
+                ? holders.stream().takeWhile(key -> !key.equals(wish.before())).toList()
+                : Lists.distinct(wish.runs());
+        requireUnused(name);
+        leadership.get().publisher().amend(Lists.map(keys, key -> new Amendment.Forgotten(key, name)));
+        published.indexes().foldersOf(name, keys).forEach(services.warehouse().claims()::delete);
+        return new Forgotten(name, keys);
+    }
+
+    /** The run would lose its night's work, and a committed one could not be made again. */
+    private void requireUnused(String name) {
+        Publisher publisher = leadership.get().publisher();
+        services.majority()
+                .read(view -> view.runs().stream()
+                        .filter(run -> run.state() == Run.State.RUNNING
+                                || (run.state() == Run.State.COMMITTED
+                                        && publisher.visibleAtMillis(run.id()).isEmpty()))
+                        .filter(run -> view.published()
+                                .indexes()
+                                .touchedBy(run.profile())
+                                .contains(name))
+                        .findFirst())
+                .ifPresent(run -> {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            "Run '%s' is using the unique index %s. Try again when it has ended."
+                                    .formatted(run.key(), name));
+                });
+    }
+}

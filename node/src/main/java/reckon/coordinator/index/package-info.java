@@ -1,0 +1,2 @@
+/** Shows a run the standing claims, and adopts and forgets them. */
+package reckon.coordinator.index;

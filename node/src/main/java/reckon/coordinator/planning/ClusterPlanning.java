@@ -1,0 +1,183 @@
+package reckon.coordinator.planning;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.Laps;
+import reckon.coordinator.Majority;
+import reckon.coordinator.admission.EarlierInput;
+import reckon.coordinator.admission.Holds;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.iceberg.scan.IcebergTables;
+import reckon.input.catalog.Catalog;
+import reckon.input.catalog.Disputes;
+import reckon.input.catalog.InputFiles;
+import reckon.input.site.InputSite;
+import reckon.input.site.LocalSite;
+import reckon.input.site.RemoteSite;
+import reckon.input.site.SpreadSite;
+import reckon.input.store.InputPlace;
+import reckon.input.store.InputRoots;
+import reckon.ledger.LedgerView;
+import reckon.plan.ReckonException;
+import reckon.plan.cost.Conditions;
+import reckon.planner.PlanOptions;
+import reckon.protocol.WorkerInfo;
+import reckon.s3.S3Address;
+import reckon.schedule.WorkerView;
+import reckon.site.RemoteSites;
+import reckon.task.MemorySplit;
+import reckon.warehouse.Records;
+
+/** Plans requests for the workers that are there now. Safe for any thread; it blocks. */
+public final class ClusterPlanning {
+    private static final Duration WAIT_FOR_WORKERS = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration WAIT_FOR_TURN = Duration.ofMinutes(10);
+    private static final int PLANS_AT_ONCE = 4;
+
+    private final LocalSite shared;
+    private final Semaphore turns = new Semaphore(PLANS_AT_ONCE, true);
+    private final Disputes disputes;
+    private final RemoteSites sites;
+    private final String warehouse;
+    private final Records records;
+    private final Majority majority;
+
+    public ClusterPlanning(RemoteSites sites, InputRoots roots, String warehouse, Records records, Majority majority) {
+        this.records = records;
+        this.majority = majority;
+        this.shared = new LocalSite(roots.withoutStagingOf(warehouse));
+        this.disputes = new Disputes(records);
+        this.sites = sites;
+        this.warehouse = warehouse;
+    }
+
+    public <T> T with(
+            PipelineRequest request,
+            Instant now,
+            PublishedView published,
+            Predicate<String> paths,
+            SchedulerHost scheduler,
+            Laps laps,
+            Function<Planning, T> work) {
+        if (request.inputOnWorkers()
+                && request.expectFiles() == null
+                && request.expect().isEmpty()) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE,
+                    "input on the workers' disks needs --expect or --expect-files, so that a dead machine's files are never left out");
+        }
+        if (!request.input().startsWith("/") && !S3Address.matches(request.input())) {
+            throw new ReckonException(
+                    ReckonException.Kind.USAGE, "the input must be an absolute path or an s3:// address");
+        }
+        InputPlace.check(request.input());
+        List<WorkerInfo> workers = laps.time("workers", () -> awaitWorkers(scheduler));
+        SortedMap<String, RemoteSite> machines = machinesOf(workers, scheduler);
+        PlanOptions.Cluster cluster = new PlanOptions.Cluster(
+                machines.size(),
+                workers.size(),
+                workers.stream().mapToInt(WorkerInfo::slots).sum(),
+                workers.stream()
+                        .mapToLong(worker -> MemorySplit.plannedBytesPerSlot(worker.memoryBytes(), worker.slots()))
+                        .min()
+                        .orElseThrow());
+        laps.time("turn", this::takeTurn);
+        try {
+            InputSite spread = new SpreadSite(shared, machines);
+            Catalog catalog = request.inputOnWorkers()
+                    ? Catalog.onMachines(
+                            machines,
+                            Objects.requireNonNullElse(
+                                    request.expectFiles(), request.expect().size()),
+                            shared,
+                            request.input(),
+                            warehouse)
+                    : Catalog.shared(spread, request.input(), warehouse);
+            catalog.keepTo(paths);
+            catalog.readTablesWith(new IcebergTables(() -> EarlierInput.of(majority, records, request.key())));
+            catalog.remember(disputes);
+            InputFiles input =
+                    new InputFiles(request.input(), spread, request.inputOnWorkers() ? machines : new TreeMap<>());
+            Instant time = EarlierInput.timeOf(majority, request.key()).orElse(now);
+            return Planning.with(
+                    request,
+                    time,
+                    catalog,
+                    input,
+                    published,
+                    cluster,
+                    laps,
+                    planning -> work.apply(measured(planning, now)));
+        } finally {
+            turns.release();
+        }
+    }
+
+    private Planning measured(Planning planning, Instant now) {
+        PlanOptions options = planning.options();
+        Conditions conditions = options.conditions().with(majority.read(LedgerView::measurements), now.toEpochMilli());
+        return new Planning(planning.pipeline(), planning.statistics(), options.withConditions(conditions));
+    }
+
+    /** Input on the workers' disks is that of the machines which are up now. */
+    public InputFiles inputOf(PipelineRequest request, SchedulerHost scheduler) {
+        return new InputFiles(
+                request.input(),
+                shared,
+                request.inputOnWorkers() ? machinesOf(awaitWorkers(scheduler), scheduler) : new TreeMap<>());
+    }
+
+    private SortedMap<String, RemoteSite> machinesOf(List<WorkerInfo> workers, SchedulerHost scheduler) {
+        SortedMap<String, RemoteSite> machines = new TreeMap<>();
+        workers.forEach(
+                worker -> machines.putIfAbsent(worker.machine(), sites.at(worker.address(), scheduler::isAlive)));
+        return machines;
+    }
+
+    private void takeTurn() {
+        try {
+            if (turns.tryAcquire(WAIT_FOR_TURN.toMillis(), TimeUnit.MILLISECONDS)) {
+                return;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        throw new ReckonException(
+                ReckonException.Kind.TRANSIENT, "other requests are still being planned; their input may not answer");
+    }
+
+    /** A new leader's workers arrive over a moment, and a plan made for the first few would be slow. */
+    private static List<WorkerInfo> awaitWorkers(SchedulerHost scheduler) {
+        long giveUp = System.nanoTime() + WAIT_FOR_WORKERS.toNanos();
+        while (System.nanoTime() - giveUp < 0) {
+            List<WorkerInfo> alive = scheduler.workers().stream()
+                    .filter(WorkerView::alive)
+                    .map(WorkerView::worker)
+                    .toList();
+            if (!alive.isEmpty() && scheduler.hasSettled()) {
+                return alive;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        throw new ReckonException(
+                ReckonException.Kind.TRANSIENT,
+                "no worker has been reachable for " + WAIT_FOR_WORKERS.toSeconds() + " s"
+                        + scheduler.keptOut().all().stream()
+                                .findFirst()
+                                .map(out -> "; %s is kept out, since %s"
+                                        .formatted(out.worker().id(), out.cause()))
+                                .orElse(""),
+                new Holds.Absence());
+    }
+}

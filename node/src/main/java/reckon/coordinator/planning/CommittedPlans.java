@@ -1,0 +1,73 @@
+package reckon.coordinator.planning;
+
+import static java.util.stream.Collectors.toMap;
+import static reckon.plan.ReckonException.Kind.DATA;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.Laps;
+import reckon.coordinator.Services;
+import reckon.coordinator.admission.Billing;
+import reckon.coordinator.admission.InputVersions;
+import reckon.coordinator.admission.Submission;
+import reckon.coordinator.running.SchedulerHost;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerView;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.ReckonException;
+import reckon.plan.Source.PinnedFile;
+import reckon.plan.night.InputRecord;
+
+/**
+ * Plans a committed run anew that has lost its files and has the plan of another release. It is held to the files and the
+ * earlier runs that it read. Its methods block.
+ */
+public record CommittedPlans(Services services, SchedulerHost scheduler) {
+    /** @param seen the ids of the runs that its first plan has seen */
+    Command.Admit planOf(Run run, Submission submission, List<String> seen) {
+        PipelineRequest request = submission.request();
+        Map<String, Long> sizes = InputVersions.storedRecordOf(
+                        services.warehouse().records(), run)
+                .stream()
+                .flatMap(record -> record.files().stream())
+                .collect(toMap(InputRecord.File::path, InputRecord.File::bytes));
+        PublishedRuns published = asSeenBy(run, seen);
+        Billing billing = services.planning()
+                .with(
+                        request,
+                        submission.time(),
+                        new PublishedView(published, services.warehouse(), run.key(), request.replaces()),
+                        sizes::containsKey,
+                        scheduler,
+                        new Laps(),
+                        planning -> new Billing(request, planning));
+        Map<String, Long> now = billing.files().values().stream().collect(toMap(PinnedFile::path, PinnedFile::bytes));
+        InputVersions versions = new InputVersions(
+                services.warehouse().records(), services.planning().inputOf(request, scheduler));
+        Optional<String> changed = sizes.keySet().stream()
+                .filter(path -> !Objects.equals(sizes.get(path), now.get(path)))
+                .min(String::compareTo)
+                .or(() -> versions.changedSince(run, billing.files()));
+        if (changed.isPresent()) {
+            throw new ReckonException(DATA, changed.get() + " has changed since the commit");
+        }
+        Command.Admit plan = submission.command(billing, billing.profile(""), published);
+        if (!plan.seen().equals(seen)) {
+            throw new ReckonException(DATA, "published/ no longer shows the runs that it read");
+        }
+        return plan;
+    }
+
+    /** A writer does not wait for a reader that has started, so it may have become visible since. */
+    private PublishedRuns asSeenBy(Run reader, List<String> seen) {
+        PublishedRuns visible = services.majority()
+                .read(LedgerView::published)
+                .only(run -> run.state() == Run.State.PUBLISHED || seen.contains(run.id()));
+        List<Run> shown = visible.shownTo(reader.profile());
+        return visible.only(run -> seen.contains(run.id()) || !shown.contains(run));
+    }
+}

@@ -1,0 +1,179 @@
+package reckon.coordinator.planning;
+
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import reckon.api.ApiJson;
+import reckon.api.PipelineRequest;
+import reckon.coordinator.Laps;
+import reckon.coordinator.index.StandingClaims;
+import reckon.iceberg.scan.IcebergTables;
+import reckon.input.catalog.Catalog;
+import reckon.input.catalog.Delivery;
+import reckon.input.catalog.InputFiles;
+import reckon.input.site.InputSite;
+import reckon.plan.Pipeline;
+import reckon.plan.ReckonException;
+import reckon.plan.Source;
+import reckon.plan.index.Claims;
+import reckon.plan.index.Histories;
+import reckon.plan.night.InputRecord;
+import reckon.planner.PlanOptions;
+import reckon.planner.Planned;
+import reckon.planner.Planner;
+import reckon.planner.Statistics;
+import reckon.planner.explain.Explanation;
+import reckon.planner.rewrite.column.ReadFields;
+import reckon.planner.rewrite.filter.ScanFilters;
+import reckon.sample.EarlySamples;
+import reckon.sample.SampledStatistics;
+import reckon.sql.bind.BindSettings;
+import reckon.sql.bind.Binder;
+import reckon.sql.bind.RejectTable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A request with its SQL bound and its input pinned, ready to be planned. */
+public record Planning(Pipeline pipeline, Statistics statistics, PlanOptions options) {
+    /** Samples are read while the work runs, and the catalog is closed after it. */
+    public static <T> T with(
+            PipelineRequest request,
+            Instant now,
+            Catalog catalog,
+            InputSite site,
+            PublishedView published,
+            PlanOptions.Cluster cluster,
+            Function<Planning, T> work) {
+        catalog.readTablesWith(new IcebergTables(List::of));
+        return with(
+                request,
+                now,
+                catalog,
+                new InputFiles(request.input(), site, new TreeMap<>()),
+                published,
+                cluster,
+                new Laps(),
+                work);
+    }
+
+    static <T> T with(
+            PipelineRequest request,
+            Instant now,
+            Catalog catalog,
+            InputFiles input,
+            PublishedView published,
+            PlanOptions.Cluster cluster,
+            Laps laps,
+            Function<Planning, T> work) {
+        try (catalog;
+                EarlySamples samples = new EarlySamples(request.sql(), catalog::sample)) {
+            PlanOptions options = RequestedOptions.of(request, cluster);
+            Delivery delivery = new Delivery(input, request.expect());
+            StandingClaims claims = new StandingClaims(published);
+            catalog.show(claims::filesOf);
+            BindSettings settings = new BindSettings(
+                    request.variables(), now, request.timeZone(), new Histories(claims::history, request.waivers()));
+            Pipeline pipeline = laps.time("binding", () -> bind(request, settings, catalog, samples, delivery, laps));
+            laps.note(catalog.account());
+            published.checkSpelling(pipeline);
+            delivery.requireAsListed(pipeline.sources());
+            requireCounted(request, delivery, pipeline.sources());
+            List<Source> read = ReadFields.of(pipeline);
+            Pipeline checked = delivery.withComparedCopies(catalog.check(pipeline, read, input, delivery::isListed));
+            try (SampledStatistics statistics = laps.time("samples", () -> SampledStatistics.open(read, samples::of))) {
+                return laps.time("planning", () -> work.apply(new Planning(checked, statistics, options)));
+            }
+        }
+    }
+
+    private static Pipeline bind(
+            PipelineRequest request,
+            BindSettings settings,
+            Catalog catalog,
+            EarlySamples samples,
+            Delivery delivery,
+            Laps laps) {
+        try {
+            Pipeline bound = Binder.bind(
+                    request.file(),
+                    RejectTable.addTo(
+                            request.sql(),
+                            Objects.requireNonNullElse(request.maxRejects(), RejectTable.DEFAULT_MAX_ROWS)),
+                    settings,
+                    specs -> laps.time("surveys", () -> {
+                        delivery.foresee(specs);
+                        catalog.foresee(specs);
+                    }),
+                    spec -> laps.time(
+                            "pinning",
+                            () -> spec.isTable() ? catalog.outline(spec) : samples.begin(catalog.pin(spec))));
+            return bound.sources().stream().anyMatch(source -> source.spec().isTable())
+                    ? laps.time("tables", () -> withFilesOfTables(bound, catalog))
+                    : bound;
+        } catch (ReckonException e) {
+            delivery.requireListedFiles();
+            throw catalog.explain(e, request.sql());
+        }
+    }
+
+    /** A table may hold years, of which a night reads one day. */
+    private static Pipeline withFilesOfTables(Pipeline bound, Catalog catalog) {
+        ScanFilters filters = new ScanFilters(bound);
+        List<Source> sources = new ArrayList<>();
+        for (Source source : bound.sources()) {
+            sources.add(source.spec().isTable() ? catalog.pin(source.spec(), filters.of(sources.size())) : source);
+        }
+        return bound.withSources(List.copyOf(sources));
+    }
+
+    private static void requireCounted(PipelineRequest request, Delivery delivery, List<Source> sources) {
+        int files = inputFiles(sources);
+        if (request.expectFiles() != null && request.expectFiles() != files) {
+            throw new ReckonException(
+                    ReckonException.Kind.DATA,
+                    "expected " + request.expectFiles() + " input files, but found " + files + " under "
+                            + request.input(),
+                    files < request.expectFiles() ? new NoSuchFileException(request.input()) : null);
+        }
+        if (request.inputOnWorkers() && request.expectFiles() == null) {
+            for (Source source : sources) {
+                if (!source.spec().published() && !delivery.isListed(source)) {
+                    throw new ReckonException(
+                            ReckonException.Kind.USAGE,
+                            "--expect lists no file of " + source.spec().globs()
+                                    + ", so a dead machine's files could be left out. List them, or give --expect-files.");
+                }
+            }
+        }
+    }
+
+    /** The files of the run's input, each counted once. */
+    public static int inputFiles(List<Source> sources) {
+        return InputRecord.pinnedFiles(sources).size();
+    }
+
+    /** The paths that lead to tables of earlier runs, without {@code published/} in front. */
+    public static List<String> publishedPaths(List<Source> sources) {
+        return sources.stream()
+                .filter(source -> source.spec().published())
+                .flatMap(source -> source.spec().globs().stream())
+                .filter(glob -> !glob.startsWith(Claims.ROOT))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public Planned plan() {
+        return Planner.plan(pipeline, statistics, options);
+    }
+
+    /** The explanation's fields, and as {@code text} the same for people. */
+    public ObjectNode explain() {
+        Explanation explanation = Explanation.of(pipeline, statistics, options);
+        ObjectNode json = ApiJson.MAPPER.valueToTree(explanation);
+        return json.put("text", explanation.text());
+    }
+}

@@ -1,0 +1,272 @@
+package reckon.coordinator.planning;
+
+import static reckon.plan.ReckonException.Kind.USAGE;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import reckon.coordinator.Services;
+import reckon.coordinator.commit.SharedReads;
+import reckon.input.catalog.PublishedFile;
+import reckon.ledger.Command;
+import reckon.ledger.LedgerState;
+import reckon.ledger.PublishedRuns;
+import reckon.ledger.Run;
+import reckon.plan.Pipeline;
+import reckon.plan.PublishedPath;
+import reckon.plan.ReckonException;
+import reckon.plan.Retention;
+import reckon.plan.SourceSpec;
+import reckon.plan.index.IndexHistory;
+import reckon.planner.rewrite.RowSources;
+import reckon.warehouse.Logbook;
+import reckon.warehouse.Warehouse;
+
+/** What {@code published/} shows to one request: the ledger says which runs, and their manifests which files. */
+public final class PublishedView {
+    private static final int PARALLEL_READS = 16;
+    /** Every table has it, even without rows. */
+    private static final String FIRST_FILE = "part-00000.parquet";
+
+    /** For the process, since its memory is what they take, and a read outlasts its term. */
+    private static final SharedReads WHOLE_READS = new SharedReads(4, Duration.ofSeconds(45));
+
+    private final PublishedRuns runs;
+    private final Warehouse warehouse;
+    private final @Nullable String key;
+    private final @Nullable String replaces;
+    private final boolean showsClaims;
+    private final Map<String, List<PublishedFile>> filesByKey = new ConcurrentHashMap<>();
+    private final Set<String> fruitful = new HashSet<>();
+    private final Set<String> empty = new ConcurrentSkipListSet<>();
+
+    /** @param key null if the request has none, as for {@code explain} */
+    public PublishedView(PublishedRuns runs, Warehouse warehouse, @Nullable String key, @Nullable String replaces) {
+        this(runs, warehouse, key, replaces, true);
+    }
+
+    private PublishedView(
+            PublishedRuns runs,
+            Warehouse warehouse,
+            @Nullable String key,
+            @Nullable String replaces,
+            boolean showsClaims) {
+        this.showsClaims = showsClaims;
+        this.runs = runs;
+        this.warehouse = warehouse;
+        this.key = key;
+        this.replaces = replaces;
+    }
+
+    /** Without a ledger, the warehouse's own records stand in for it. */
+    public static PublishedView of(Warehouse warehouse, @Nullable String replaces) {
+        LedgerState ledger = new LedgerState();
+        var _ = ledger.apply(0, 0, new Command.CatchUp(warehouse.receipts()));
+        var _ = ledger.apply(
+                1, 0, new Command.Amend(new Logbook(warehouse).read(null).amendments(), null));
+        return new PublishedView(ledger.view().published(), warehouse, null, replaces);
+    }
+
+    /** For an adoption, which compares no keys and may be there to replace claims that are lost. */
+    public PublishedView withoutClaims() {
+        return new PublishedView(runs, warehouse, key, replaces, false);
+    }
+
+    public IndexHistory history(String index) {
+        return showsClaims
+                ? runs.indexes().history(index, key, replaces)
+                : new IndexHistory(index, runs.indexes().columnsOf(index), List.of(), null, List.of());
+    }
+
+    public PublishedRuns runs() {
+        return runs;
+    }
+
+    public Warehouse warehouse() {
+        return warehouse;
+    }
+
+    /** A file that two paths match is there twice, and is read once. */
+    public List<PublishedFile> filesOf(SourceSpec spec) {
+        List<PublishedPath> paths =
+                spec.globs().stream().map(PublishedPath::new).toList();
+        runs.all().forEach(run -> refuseIfRetired(run, paths));
+        List<Run> shown = runs.all().stream()
+                .filter(run -> paths.stream().anyMatch(path -> runs.shows(run, path, replaces)))
+                .gather(Gatherers.mapConcurrent(PARALLEL_READS, this::withManifestRead))
+                .toList();
+        List<PublishedFile> files = new ArrayList<>();
+        for (Run run : shown) {
+            for (PublishedFile file : filesOf(run)) {
+                files.addAll(Collections.nCopies(timesMatched(run, file, paths), file));
+            }
+        }
+        if (files.isEmpty()) {
+            empty.addAll(spec.globs());
+        }
+        return files;
+    }
+
+    /** The paths of its sources without a file, if one of these runs is to publish something under them. */
+    public List<String> awaitedFrom(List<Run> open) {
+        return empty.stream()
+                .filter(glob -> open.stream().anyMatch(run -> runs.wouldShow(run, new PublishedPath(glob))))
+                .toList();
+    }
+
+    private Run withManifestRead(Run run) {
+        var _ = filesOf(run);
+        return run;
+    }
+
+    private List<PublishedFile> filesOf(Run run) {
+        List<PublishedFile> files = filesByKey.get(run.key());
+        if (files == null) {
+            files = filesIn(warehouse, run);
+            filesByKey.put(run.key(), files);
+        }
+        return files;
+    }
+
+    /** Fails, naming what is missing, unless a run that should be in the warehouse is there as it was published. */
+    public static void requireWhole(Services services, Run run) {
+        if (run.state() == Run.State.PUBLISHED && run.retention() == Retention.KEPT) {
+            WHOLE_READS.perform(
+                    run.id(),
+                    headway -> PublishedFile.confirm(
+                            services.warehouseAddress(), filesIn(services.warehouse(), run), headway));
+        }
+    }
+
+    public static List<PublishedFile> filesIn(Warehouse warehouse, Run run) {
+        return PublishedFile.allOf(warehouse, run.key(), run.id());
+    }
+
+    /** A replacement that the source reads under its own key does not also stand in for another. */
+    private int timesMatched(Run run, PublishedFile file, List<PublishedPath> paths) {
+        String table = file.written().table();
+        String name = file.path().substring(file.path().lastIndexOf('/') + 1);
+        int times = 0;
+        boolean matched = false;
+        boolean otherCase = false;
+        for (PublishedPath path : paths) {
+            for (String shownAs : path.matchesFile(name) ? runs.keysShowing(run, path, replaces) : List.<String>of()) {
+                if (path.matches(shownAs, table)) {
+                    fruitful.add(path.toString());
+                    matched = true;
+                    times += shownAs.equals(run.key()) ? 1 : 0;
+                }
+                otherCase |= path.matchesButForCase(shownAs, table);
+            }
+        }
+        if (otherCase && !matched) {
+            throw new ReckonException(
+                    USAGE,
+                    "Run '%s' published its table as %s, and paths mind the case of letters. List that spelling too."
+                            .formatted(run.key(), table));
+        }
+        return matched ? Math.max(1, times) : 0;
+    }
+
+    private static void refuseIfRetired(Run run, List<PublishedPath> paths) {
+        if (run.retention() != Retention.KEPT && paths.stream().anyMatch(path -> path.names(run.key()))) {
+            throw new ReckonException(USAGE, "Run '" + run.key() + "' has been retired, so its tables cannot be read.");
+        }
+    }
+
+    /** Before the first night a path matches nothing. So does a misspelt one, for ever, and every row is billed again. */
+    void checkSpelling(Pipeline pipeline) {
+        List<String> tables = pipeline.steps().stream()
+                .filter(step -> step.role() == Pipeline.Role.OUTPUT)
+                .map(Pipeline.Step::name)
+                .toList();
+        List<String> globs = Planning.publishedPaths(pipeline.sources());
+        checkKey(globs, tables);
+        checkStandIns(RowSources.of(pipeline).stream()
+                .map(index -> Planning.publishedPaths(List.of(pipeline.sources().get(index))))
+                .map(own -> own.stream().map(PublishedPath::new).toList())
+                .toList());
+        for (String glob : globs) {
+            PublishedPath path = new PublishedPath(glob);
+            if (fruitful.contains(path.toString())) {
+                continue;
+            }
+            if (!path.matchesFile(FIRST_FILE)) {
+                throw new ReckonException(
+                        USAGE,
+                        "Nothing is published under %s. A table's files are named like %s, so end the path with *.parquet."
+                                .formatted(path, FIRST_FILE));
+            }
+            if (!matchesOwn(path, tables)
+                    && runs.all().stream()
+                            .noneMatch(run -> runs.wouldShow(run, path) && !runs.shows(run, path, replaces))) {
+                throw new ReckonException(
+                        USAGE,
+                        ("Nothing is published under %s, and it would not match this run's key and tables either."
+                                        + " Check its spelling.")
+                                .formatted(path));
+            }
+        }
+    }
+
+    /** Two readers that would share no run must not both show a replacement, each under one of its keys. */
+    private void checkStandIns(List<List<PublishedPath>> readers) {
+        for (Run run : runs.all()) {
+            for (String table : run.profile().replaces() == null
+                    ? List.<String>of()
+                    : run.profile().tables()) {
+                List<Set<String>> shown = readers.stream()
+                        .map(paths -> paths.stream()
+                                .flatMap(path -> runs.keysShowing(run, path, replaces).stream()
+                                        .filter(as -> path.matches(as, table)))
+                                .collect(Collectors.toSet()))
+                        .filter(keys -> !keys.isEmpty())
+                        .toList();
+                if (shown.stream().anyMatch(one -> shown.stream().anyMatch(two -> Collections.disjoint(one, two)))) {
+                    throw new ReckonException(
+                            USAGE,
+                            ("Run '%s' stands in for '%s', so its table %s would be read twice, once under each key. List both"
+                                            + " paths in one reader, which counts it once, or in each reader.")
+                                    .formatted(run.key(), run.profile().replaces(), table));
+                }
+            }
+        }
+    }
+
+    /** If earlier nights of this pipeline find each other's tables, later ones must find this one's too. */
+    private void checkKey(List<String> globs, List<String> tables) {
+        List<PublishedPath> paths = globs.stream().map(PublishedPath::new).toList();
+        if (paths.stream().anyMatch(path -> matchesOwn(path, tables))) {
+            return;
+        }
+        for (Run run : runs.all().reversed()) {
+            if (run.profile().reads().equals(globs) && run.profile().tables().equals(tables)) {
+                for (PublishedPath path : paths) {
+                    if (runs.wouldShow(run, path)) {
+                        throw new ReckonException(
+                                USAGE,
+                                ("The key '%s' does not match %s, as '%s' of the same pipeline does, so later nights would"
+                                                + " not see its rows and could bill them again. Use a key that matches, or widen the path.")
+                                        .formatted(key, path, run.key()));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Whether later runs would find one of the request's own tables under the path. */
+    private boolean matchesOwn(PublishedPath path, List<String> tables) {
+        return key == null
+                || runs.keysOf(key, replaces, path).stream()
+                        .anyMatch(own -> tables.stream().anyMatch(table -> path.matches(own, table)));
+    }
+}

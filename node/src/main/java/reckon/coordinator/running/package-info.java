@@ -1,0 +1,2 @@
+/** Gives the scheduler its thread, clock and messages. */
+package reckon.coordinator.running;
