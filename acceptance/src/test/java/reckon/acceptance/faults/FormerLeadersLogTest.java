@@ -9,11 +9,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import reckon.acceptance.known.ExpectedToFail;
 import reckon.client.Client;
 import tools.jackson.databind.JsonNode;
 
@@ -29,7 +31,7 @@ class FormerLeadersLogTest {
     @Test
     void aRunThatTheLostMajorityCancelledIsNotPublished() throws IOException {
         try (Outpost cluster = Outpost.on(folder, warehouse())) {
-            commitAndCancel(cluster);
+            commitAndCancel(cluster, true);
             assertThatThrownBy(() -> cluster.client().post("/v1/coordinators/catch-up", Map.of()))
                     .hasMessageContainingAll("cancelled since", "--discard 'night'");
             assertThat(cluster.call("coordinator", "recover", "--publish", "night")
@@ -44,6 +46,46 @@ class FormerLeadersLogTest {
         }
     }
 
+    /** Every member is there, so the old disk looks like a power loss just after the commit, and nobody is asked. */
+    @Test
+    void norIsOneThatItCancelledWhileTheWarehouseTookNoWrites() throws IOException {
+        try (Outpost cluster = Outpost.on(folder, warehouse())) {
+            commitAndCancel(cluster, false);
+            String state = cluster.awaitEnd("night").path("state").asString();
+            assertThat(cluster.bill("next", "INV")).isEqualTo(state.equals("published") ? 5 : 3);
+            ExpectedToFail.because(
+                    "nothing is left that knows of the cancellation",
+                    () -> assertThat(state).isNotEqualTo("published"));
+        }
+    }
+
+    @Test
+    void aCommitThatTheOperatorPublishesLeavesNoGap() throws IOException {
+        try (Trial trial = new Trial("unrecorded-published")) {
+            Cluster cluster = trial.cluster;
+            trial.start(1, 1);
+            JsonNode monday = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
+            Path entry = blockSecondCommit(cluster);
+            Clients.Submission submission = trial.submit(Job.of("night", Pipeline.RECEIPTS));
+            Wait.until("the run is committed", () -> submission.state().equals("committed"));
+            String committed = submission.runId();
+            List<Node> followers = cluster.followersOf(cluster.leader());
+            new Operator(trial).recoverAfter(() -> {
+                trial.faults.kill(cluster.coordinators);
+                trial.faults.wipe(followers);
+                Uncheck.run(() -> Files.delete(entry));
+            });
+
+            JsonNode night = submission.published();
+            JsonNode next = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
+            assertThat(night.path("run_id").asString()).isEqualTo(committed);
+            assertThat(Outpost.firstOf(night, "REC")).isEqualTo(lastOf(monday) + 1);
+            assertThat(Outpost.firstOf(next, "REC")).isEqualTo(lastOf(night) + 1);
+            assertThat(History.only(Event.Fault.class, trial.check()))
+                    .anyMatch(command -> command.toString().contains("recover, --publish=night]"));
+        }
+    }
+
     /** Nothing is left that could tell whether the lost majority cancelled it. */
     @Test
     void theOperatorDecidesIfTheWarehouseTookNoWrites() throws IOException {
@@ -51,9 +93,7 @@ class FormerLeadersLogTest {
             Cluster cluster = trial.cluster;
             trial.start(1, 1);
             JsonNode monday = trial.submit(Job.of("monday", Pipeline.RECEIPTS)).published();
-            String id = cluster.status().path("warehouse").path("id").asString();
-            Path entry = Files.createSymbolicLink(
-                    cluster.warehouse().resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
+            Path entry = blockSecondCommit(cluster);
             Client client = cluster.client(Wait.LIMIT);
             client.post("/v1/runs", Job.of("night", Pipeline.RECEIPTS).request(trial.input));
             Wait.until("the run is committed", () -> stateOfNight(client).equals("committed"));
@@ -68,10 +108,19 @@ class FormerLeadersLogTest {
             cluster.call("coordinator", "recover", "--discard", "night").expect(0);
             assertThat(stateOfNight(client)).isEqualTo("failed");
             JsonNode next = trial.submit(Job.of("next", Pipeline.RECEIPTS)).published();
-            assertThat(Outpost.firstOf(next, "REC"))
-                    .isEqualTo(monday.path("series").path("REC").path("last").asLong() + 1);
+            assertThat(Outpost.firstOf(next, "REC")).isEqualTo(lastOf(monday) + 1);
             assertThat(cluster.warehouse().resolve("night")).doesNotExist();
         }
+    }
+
+    private Path blockSecondCommit(Cluster cluster) throws IOException {
+        String id = cluster.status().path("warehouse").path("id").asString();
+        return Files.createSymbolicLink(
+                cluster.warehouse().resolve(".reckon/log-" + id + "-0000000004.json"), folder.resolve("nothing"));
+    }
+
+    private static long lastOf(JsonNode run) {
+        return run.path("series").path("REC").path("last").asLong();
     }
 
     private static String stateOfNight(Client client) {
@@ -79,10 +128,10 @@ class FormerLeadersLogTest {
     }
 
     /** Leaves the former leader running. */
-    private void commitAndCancel(Outpost cluster) throws IOException {
+    private void commitAndCancel(Outpost cluster, boolean takesWrites) throws IOException {
         cluster.bill("monday", "INV");
         cluster.submit("endless", ENDLESS, Map.of());
-        cluster.submit("night", "INV");
+        String night = cluster.submit("night", "INV").path("run_id").asString();
         String id = cluster.status().path("warehouse").path("id").asString();
         cluster.coordinator.kill();
         FileUtils.copyDirectory(disk().toFile(), folder.resolve("successor").toFile());
@@ -105,13 +154,14 @@ class FormerLeadersLogTest {
         Files.move(folder.resolve("successor"), disk());
         cluster.coordinator.start();
         cluster.submit("night", "INV");
-
+        Path blocked = block(takesWrites ? "unused" : "failed-" + night);
         assertThat(cluster.client()
                         .post("/v1/runs/night/cancel", Map.of())
                         .path("state")
                         .asString())
                 .isEqualTo("failed");
         cluster.coordinator.kill();
+        Files.delete(blocked);
 
         Files.move(disk(), folder.resolve("lost"));
         Files.move(folder.resolve("former"), disk());

@@ -3,7 +3,9 @@ package reckon.acceptance.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import reckon.acceptance.cluster.Reckon;
 import reckon.client.Client;
@@ -11,6 +13,8 @@ import reckon.client.Client;
 /** Gives the commands that mend a cluster. Only one whose outcome is unknown is repeated. */
 final class Operator {
     private static final int OUTCOME_UNKNOWN = 3;
+    private static final Pattern LISTED_COMMIT = Pattern.compile("'([^']+)' \\(submitted ");
+    private static final Pattern DEMANDED_DISCARD = Pattern.compile("--discard '([^']+)'");
 
     private final Trial trial;
     private final Cluster cluster;
@@ -51,12 +55,37 @@ final class Operator {
         loss.run();
         startAndHear(cluster.coordinators);
         trial.history.add(new Event.Asked(trial.history.now(), "recover"));
-        // Nobody was shown the numbers of a commit that the warehouse lacks, and its client submits it again.
-        Stream<String> discards = History.only(Event.Submitted.class, trial.history.events()).stream()
-                .map(sent -> "--discard=" + sent.job().key())
-                .distinct();
-        insist(Stream.concat(Stream.of("coordinator", "recover"), discards).toArray());
+        List<String> command = new ArrayList<>(List.of("coordinator", "recover"));
+        Reckon.Result result = outcomeOf(command.toArray());
+        while (result.exitCode() != 0) {
+            List<String> choices = choicesAskedFor(result.expect(1).err());
+            assertThat(choices).as("%s: %s", command, result).isNotEmpty().doesNotContainAnyElementsOf(command);
+            command.addAll(choices);
+            result = outcomeOf(command.toArray());
+        }
         trial.history.add(new Event.OldLedger(trial.history.since(start)));
+    }
+
+    /** A commit that the warehouse lacks is published, unless `recover` forbids that or its client has given it up. */
+    private List<String> choicesAskedFor(String refusal) {
+        return Stream.concat(
+                        DEMANDED_DISCARD.matcher(refusal).results().map(found -> "--discard=" + found.group(1)),
+                        LISTED_COMMIT
+                                .matcher(refusal)
+                                .results()
+                                .map(found -> found.group(1))
+                                .map(key -> (wasGivenUp(key) ? "--discard=" : "--publish=") + key))
+                .toList();
+    }
+
+    private boolean wasGivenUp(String key) {
+        List<Event> events = trial.history.events();
+        Stream<Event.Run> heard = Stream.concat(
+                History.only(Event.Told.class, events).stream().map(Event.Told::run),
+                History.only(Event.Status.class, events).stream().flatMap(status -> status.runs().stream()));
+        return heard.anyMatch(run -> run.key().equals(key) && run.state().equals("failed"))
+                || History.only(Event.Asked.class, events).stream()
+                        .anyMatch(asked -> asked.what().equals("cancel " + key));
     }
 
     void makeVoid(String key) {
@@ -89,11 +118,17 @@ final class Operator {
     }
 
     private void insist(Object... command) {
+        Reckon.Result result = outcomeOf(command);
+        assertThat(result.exitCode()).as("%s: %s", List.of(command), result).isZero();
+    }
+
+    private Reckon.Result outcomeOf(Object... command) {
+        List<Reckon.Result> results = new ArrayList<>();
         Wait.until(List.of(command) + " has an outcome", () -> {
-            Reckon.Result result = cluster.call(command);
-            trial.history.add(new Event.Fault(trial.history.now(), List.of(command) + ": " + result));
-            assertThat(result.exitCode()).as("%s: %s", List.of(command), result).isIn(0, OUTCOME_UNKNOWN);
-            return result.exitCode() == 0;
+            results.add(cluster.call(command));
+            trial.history.add(new Event.Fault(trial.history.now(), List.of(command) + ": " + results.getLast()));
+            return results.getLast().exitCode() != OUTCOME_UNKNOWN;
         });
+        return results.getLast();
     }
 }

@@ -192,11 +192,11 @@ class RefusedWritesTest {
                         : line.contains("/input-") && deniesOneRecord.getAndSet(false) ? Fault.DENY : onWrite.get());
     }
 
-    private static String warehouse() throws IOException {
+    static String warehouse() throws IOException {
         return LocalS3.shared().newBucket().resolve("warehouse").toString();
     }
 
-    private static Map<String, String> through(FaultyProxy door) throws IOException {
+    static Map<String, String> through(FaultyProxy door) throws IOException {
         Map<String, String> environment = LocalS3.shared().wrapper().stream()
                 .skip(1)
                 .map(setting -> setting.split("=", 2))
