@@ -30,6 +30,8 @@
     <iceberg.version>1.12.0</iceberg.version>
     <reckon.home>${maven.multiModuleProjectDirectory}</reckon.home>
     <reckon.lib>${reckon.home}/target/lib</reckon.lib>
+    <!-- One process of tests for every eight cores. -->
+    <forkCount>0.125C</forkCount>
     <!-- The front end reads DuckDB's internal plan format, so this version is pinned. -->
     <duckdb.version>2.0.1.0</duckdb.version>
     <duckdb.packed>libduckdb_java.so_linux_amd64</duckdb.packed>
@@ -106,6 +108,7 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <reckon.home>${reckon.home}</reckon.home>
+              <reckon.fork>$${surefire.forkNumber}</reckon.fork>
               <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
             </systemPropertyVariables>
           </configuration>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>reckon-acceptance</artifactId>
   <description>Tests of the whole product</description>
+  <properties>
+    <!-- These share clusters, and run side by side in one process. -->
+    <forkCount>1</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>

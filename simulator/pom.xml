@@ -8,10 +8,6 @@
   </parent>
   <artifactId>reckon-simulator</artifactId>
   <description>The scheduler, exchange and ledger on a virtual clock</description>
-  <properties>
-    <!-- One process of tests for every eight cores. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>

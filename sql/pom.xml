@@ -8,10 +8,6 @@
   </parent>
   <artifactId>reckon-sql</artifactId>
   <description>Binds a pipeline into a plan, and writes plans back as SQL</description>
-  <properties>
-    <!-- One process of tests for every eight cores. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>

@@ -8,10 +8,6 @@
   </parent>
   <artifactId>reckon-storage</artifactId>
   <description>Pinned input files and the warehouse</description>
-  <properties>
-    <!-- One process of tests for every eight cores. -->
-    <forkCount>0.125C</forkCount>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.reckon</groupId>

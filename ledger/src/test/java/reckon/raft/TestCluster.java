@@ -43,8 +43,9 @@ final class TestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** A port is free until its member starts, so two draws at random could give the same. */
+    /** Processes of tests that run side by side each have a range. */
     private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 19_000));
+            new AtomicInteger(10_000 + 1_500 * Integer.getInteger("reckon.fork", 0) + ThreadLocalRandom.current().nextInt(500));
 
     final List<Member> members = new ArrayList<>();
     final SortedMap<String, ReplicatedLedger> running = new ConcurrentSkipListMap<>();

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import reckon.api.ApiJson;
 import reckon.coordinator.CoordinatorConfig;
 import reckon.coordinator.CoordinatorNode;
+import reckon.coordinator.Keeper;
 import reckon.coordinator.EarlierRelease;
 import reckon.coordinator.Ports;
 import reckon.input.site.InputSite.Survey;
@@ -392,7 +393,7 @@ class AdmissionTest {
     private static Address freeAddress() throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
         for (int attempt = 0; attempt < 100; attempt++) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 12_000);
+            int port = Keeper.NEXT_PORT.getAndAdd(3);
             try (var _ = new ServerSocket(port, 1, loopback);
                     var _ = new ServerSocket(port + 1, 1, loopback);
                     var _ = new ServerSocket(port + 2, 1, loopback)) {
