@@ -44,8 +44,9 @@ final class TestCluster implements AutoCloseable {
 
     /** A port is free until its member starts, so two draws at random could give the same. */
     /** Processes of tests that run side by side each have a range. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + 1_500 * Integer.getInteger("reckon.fork", 0) + ThreadLocalRandom.current().nextInt(500));
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000
+            + 1_500 * Integer.getInteger("reckon.fork", 0)
+            + ThreadLocalRandom.current().nextInt(500));
 
     final List<Member> members = new ArrayList<>();
     final SortedMap<String, ReplicatedLedger> running = new ConcurrentSkipListMap<>();

@@ -41,8 +41,9 @@ import reckon.warehouse.Warehouse;
 /** One term of a ledger of one member, with its {@link Custody} of a warehouse. Nothing happens unless a test asks for it. */
 public final class Keeper implements AutoCloseable {
     /** Processes of tests that run side by side each have a range. */
-    public static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(10_000 + 1_500 * Integer.getInteger("reckon.fork", 0) + ThreadLocalRandom.current().nextInt(500));
+    public static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000
+            + 1_500 * Integer.getInteger("reckon.fork", 0)
+            + ThreadLocalRandom.current().nextInt(500));
 
     public final Services services;
     public final Majority majority;
